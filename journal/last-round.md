@@ -4,6 +4,8 @@ Passes so far: **2** of 4.
 
 Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the areas that end in 2), and ten of the fixes (those that end in 3 or 4).
 
+Pass 2, on the same day, had three of d56cad7b (5), and six of its fixes (6). Its cost in speed is not measured yet.
+
 ## Cost in speed
 
 `pawl bench --workload fleet --keys 1000000 --rate 400000 --warm-up 15s --duration 15s`, in three alternating runs on an idle machine with 32 cores, shows none. No saturated load and no connector was measured.
@@ -15,13 +17,14 @@ Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the a
 
 ## Untried leads
 
-- **Core:** `OUT_OF_ORDER` from a deposed leader, and for the first batch after an accepted loss; `Controller.canProgress`; stale pages in `RunFileReader`; `InstanceCache.evict`; `MembershipChange.canReplace`; J7 (b) and (c); power loss on XFS, and between the two renames of the manifest; jumps of all clocks under load; a clone that reaches a restarted peer first; `cluster up --nodes 3` that reports a cluster of one node healthy; a catalog that hung in about 1 of 1,000 data-loss seeds, whose suspected fix is unconfirmed.
-- **Memory and space:** queue reserves after repeated failovers; stalls of a tenant with outputs of 32 MiB after faults; 15 tenants whose idempotency keys take all marks; messages that wait for the output permit in both suspension slots; `Quarantine.createDirectory` on a full volume; `pawl verify soak` on one small volume.
-- **Versions:** the limits of 800 and 1,000 entries; a paged replay across a failover; a rollback between two layouts of one 0.1.0 binary; the engine of an idle instance's pending `onUpgrade`; generators that are seeded through WASI during the warm-up.
-- **Kafka and MQTT:** a source or sink beside an isolated broker; two unclean elections in a row; changed routing, or another Kafka cluster; TLS and SASL; a sink's restart of 30 s on 200 partitions; dead letters of a token with too narrow a scope; the bridge's spool after a tenant is recreated; `bindNewStreams` in an expelled member; a reset with no copy of the checkpoint.
-- **Operator's tools:** a brief clock error past a certificate's expiry; `cluster status --wait` beside a skewed clock, or during a copy of history; S3 Object Lock and lifecycle rules; a late write of a manifest; `now_millis` after a restore; b222fc28's restore, which sends no renewals; `set-address` with only some nodes' files; a consumer that resumes with a deleted subscription's cursor.
-- **Checks:** the default faults still excuse a damaged replay (T1); the simulator sends no paged replay (T5); two probes escape the bound on time (T6); `VersionRetentionTest` accepts any refusal for a dropped binary; `PlacementTest` accepts replication3/06; the trips of `driver_fatigue` are no longer compared with a model; a reset of unknown outcome excuses an unchanged generation of an empty instance for the rest of a simulation.
-- **From the list of suspected bugs:** D18, D19, D26, J11, J12, J14 to J16, J19 to J23, J26 to J30, J37 and J38.
+- **Core:** `OUT_OF_ORDER` from a deposed leader, and after an accepted loss; `Controller.canProgress`; `InstanceCache.evict`; `MembershipChange.canReplace`; a clone that reaches a restarted peer first; `EpochStarter` choosing a copy by version alone; `giveUpLostVoters` after 2 s of silence; naming the pipelines of core/03; large forward jumps of all clocks under load.
+- **Storage:** a change of leader while an empty or flagged replica catches up; a lost last acknowledgement of a snapshot; power loss during a move; votes of an emptied replica during moves or overrides (4 of 300 fuzzed seeds stalled); a `backdate-N` marker whose number is reused; a lost commit with the node's identity; a stack trace through `HistoryArchive.tryAddChunk` in `--backup` simulations.
+- **Memory and space:** the 16 MiB of forwarded frames per loop, which `HeapPlan` omits; queue reserves after repeated failovers; outputs of 32 MiB after faults; 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
+- **Versions:** the limits of 800 and 1,000 entries; a paged replay across a failover; a rollback between two layouts of one 0.1.0 binary; the engine of an idle instance's pending `on_upgrade`; generators that are seeded through WASI during the warm-up; `NOTE_LAYOUTS` with replay, rebuild and restore; `WakeupCursor` across a change of leader.
+- **Kafka and MQTT:** `restoreCheckpoint` after an expired group and a truncation; `--to-earliest` accepting another partition's expiry; SIGTERM before a sink's shutdown hook; unclean elections in the sink's topics; changed routing, or another Kafka cluster; real ACLs; the delivery limit in an expelled member; the bridge's spool after a tenant is recreated.
+- **Operator's tools:** S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; a keyed `resubmit-all` whose repeat hides failures; a forced abort with a change id from before an automatic stop; a catalog failover during b222fc28's restore.
+- **Examples:** a shuffled trip with a break of 44 minutes, and one whose odometer resets at stops, each missed an alert once.
+- **From the list of suspected bugs:** J20, J30, and [those of the engine](suspected-engine-bugs.md).
 
 ## Bugs
 
@@ -29,68 +32,68 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 
 | Id | State | Test |
 |---|---|---|
-| [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
-| [C6](bug-C6.md) | open, not tried | None |
-| [C8](bug-C8.md) (D12) | partly fixed | `FileFaultMatrixTest`, `LostFileTest.damagedLastFrameOfACrashedNodeEmptiesOnlyItsGroup` (fails) |
-| [C9](bug-C9.md) | open, not tried | None |
-| [clients2/10](bug-clients2-10.md) (D25) | open, not tried | `AdministrationCommandsTest.expiringTokenCreatesNoPermanentToken` (fails) |
-| [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_spools_refused_stream_and_sends_it_in_order` |
-| [connectors3/01](bug-connectors3-01.md) | partly fixed | `RecreatedStreamTest.streamThatWasCreatedBeforeACrashGetsItsFirstRecords`, `RecreatedStreamTest.streamThatWasCreatedAfterACrashGetsItsFirstRecords` (fails) |
-| [connectors3/04](bug-connectors3-04.md) | open, not tried | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn` (fails), `InputOptionsTest.rowMayContainTheNamesOfTheKeyAndAnotherColumn` (fails) |
-| [core2/02](bug-core2-02.md) | partly fixed | `RetentionClockTest.followsNeitherAnUntrustedClockNorAJumpAhead` |
-| [core2/04](bug-core2-04.md) | open, not tried | `DataLossTest.acceptedLossKeepsACatalogThatTheSurvivorHasFetched` (fails) |
-| [core2/05](bug-core2-05.md) | open, not tried | `VersionsTest.instanceOfALostConfigurationChangeAppliesMessages` (fails) |
-| [core2/06](bug-core2-06.md) | partly fixed | `OverrideTest.staleLeadersUncommittedCommandsAreKept`, `DataLossTest.deposedCatalogLeaderKeepsAChangeThatItsLostSuccessorCommitted` (fails) |
-| [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.clockStaysTrustedWhenTheOnlyAgreeingPeerStops`, `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode` (fails) |
+| [admin6/03](bug-admin6-03.md) | open, not tried | `CommandsTest.revocationBeforeClusterVersion3IsRemembered` (fails) |
+| [admin6/04](bug-admin6-04.md) | partly fixed | `LaterVersionTest` |
+| [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails) |
+| [C9](bug-C9.md) | no fix possible | `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition` (fails) |
+| [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
+| [clients5/05](bug-clients5-05.md) | partly fixed | `RecreatedStreamTest.appliedRecordThatANarrowerTokenReadsAgainHasAnUnknownOutcome` |
+| [clients5/09](bug-clients5-09.md) | open, not tried | None |
+| [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | partly fixed | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
-| [core2/11](bug-core2-11.md) (D7) | open, not tried | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
-| [core2/12](bug-core2-12.md) (J13) | open, not tried | `EnforcementTest.isolatedNodeRefusesARevokedToken` (fails) |
-| [core/03](bug-core-03.md) | open, not tried | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails) |
-| [D4](bug-D4.md) | open, not tried | `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
+| [core2/11](bug-core2-11.md) (D7) | tried and failed | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
+| [core/03](bug-core-03.md) | open, argued to have no fix | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails) |
+| [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
 | [D6](bug-D6.md) | partly fixed | `RunWriterTest.theIndexOfARunIsCountedUntilItsRelease`, `MemoryBoundsTest.theLargestTenantIsRefusedWhenDataThatCannotBeEvictedFillsTheHeap` |
-| [D12](bug-D12.md) | partly fixed | `DiskFaultTest.quarantinesDamagedLastCommitInsteadOfTruncatingIt`, `LostFileTest.damagedLastFrameOfACrashedNodeEmptiesOnlyItsGroup` (fails) |
-| [D15](bug-D15.md) | open, not tried | `PipedOutputsTest.outputsThatStayInThePipeAreNotCommitted` (fails) |
-| [D16](bug-D15.md) | open, argued to have no fix | None |
+| [D15](bug-D15.md) | partly fixed | `PipedOutputsTest.outputsThatStayInThePipeAreNotCommitted`, `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` (fails) |
+| [D16](bug-D15.md) | no fix possible | `HttpApiTest.aBatchThatIsRepeatedWithoutAnIdempotencyKeyAppliesOnce` (fails) |
+| [D18](suspected-engine-bugs.md) | not reached | None |
+| [D19](suspected-engine-bugs.md) | tried and failed | None |
 | [D23](bug-D23.md) | partly fixed | `PutTest.stateConditionKeepsAMessageThatArrivedSinceTheRead`, `LifecycleCommandsTest.putWithAStateHashKeepsALaterMessage` |
-| [D24](bug-D24.md) | open, argued to have no fix | None |
-| [engine3/06](bug-engine3-06.md) | partly fixed | `QuotaDeadlockTest.timerThatSendsAndRepeatsWaitsAtTheBoundOfTheOutboxes`, `QuotaDeadlockTest.expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer` (fails) |
+| [D24](bug-D24.md) | no fix possible | `WrongStateTest.stateThatRelease010ComputedEqualsItsReplay` (fails) |
+| [D26](bug-D26.md) | no fix possible | `LostFileTest.damageToACommitJustBeforeACrashIsReported` (fails) |
+| [engine6/01](bug-engine6-01.md) | open, not tried | `BackupRacesTest.restoreAcceptsATimeThatTheClusterHasReached` (fails) |
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
 | [engine/14](bug-engine-14.md) | open, argued to have no fix | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
-| [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedInTurnResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst` (fails) |
-| [J8](bug-J8.md) | open, argued to have no fix | None |
-| [J17](bug-J17.md) | partly fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
-| [kafka4/01](bug-kafka4-01.md) | open, not tried | `DetectorExamplesTest.lateReportKeepsAShortDriveBetweenTwoStops` (fails) |
-| [kafka4/02](bug-kafka4-02.md) (backlog-distance) | open, not tried | `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
+| [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
+| [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
+| [J14](suspected-engine-bugs.md) | not reached | None |
+| [J15](suspected-engine-bugs.md) | not reached | None |
+| [J16](suspected-engine-bugs.md) | not reached | None |
+| [J21](suspected-engine-bugs.md) | not reached | None |
+| [J23](suspected-engine-bugs.md) | not reached | None |
+| [J26](suspected-engine-bugs.md) | not reached | None |
+| [J29](suspected-operator-bugs.md) | partly fixed | `GuestRandomnessTest`, `ClientGroupTest` |
+| [kafka6/01](bug-kafka6-01.md) | open, not tried | None |
+| [kafka6/02](bug-kafka6-02.md) | open, not tried | None |
+| [kafka6/03](bug-kafka6-03.md) | open, not tried | None |
+| [kafka6/04](bug-kafka6-04.md) | open, not tried | None |
+| [kafka6/05](bug-kafka6-05.md) | open, not tried | None |
+| [kafka6/06](bug-kafka6-06.md) | open, not tried | None |
+| [kafka6/07](bug-kafka6-07.md) | open, not tried | None |
+| [kafka6/08](bug-kafka6-08.md) | open, not tried | None |
+| [kafka6/09](bug-kafka6-09.md) | open, not tried | None |
 | [known/01](bug-known-01.md) | partly fixed | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWaitIfTheirOnlyWitnessHasLostItsDisk` (fails) |
-| [known/07](bug-known-07.md) | partly fixed | `HistoryCopyTest.historyKeepsItsInputsAndItsAgeWhenEveryReplicaMoves`, `HistoryCopyTest.followerThatLagsIntoASnapshotCopiesWhatItMissed` (fails) |
-| [known/08](bug-known-08.md) | partly fixed | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
+| [known/08](bug-known-08.md) | no fix possible | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
 | [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`, `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer` (fails) |
-| [known/10](bug-known-10.md) | partly fixed | `LossDuringMoveTest.soleSurvivorAcknowledgesNothingUntilItHasASecondVoter`, `DataLossTest.soleSurvivorAcknowledgesNoCatalogChange` (fails) |
-| [known/13](bug-known-13.md) | open, argued to have no fix | `AvailabilityTest.statusNamesTheCommandThatReplacesOneOfTwoVoters`, `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
+| [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
+| [leads5/08](bug-leads5-08.md) | partly fixed | `CatalogServiceTest.restoreOfACommandWithoutRenewalsMayTakeMinutes` |
+| [leads5/09](bug-leads5-09.md) | partly fixed | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers` |
 | [leads/07](bug-leads-07.md) | partly fixed | `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `CommandsTest.resetKeepsTheFirstIdFromClusterVersion3`, `DeadLettersTest.messageDoesNotRunInANamesakeThatWasResetBeforeClusterVersion3` (fails) |
+| [loss6/01](bug-loss6-01.md) | not reached | None |
+| [loss6/02](bug-loss6-02.md) | not reached | None |
+| [loss6/03](bug-loss6-03.md) | not reached | None |
 | [missed-thefts](bug-missed-thefts.md) | tried and failed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
-| [operator2/04](bug-operator2-04.md) | partly fixed | `PeerLinkTest.nodeWithReplacedSecretReceivesEpoch`, `PeerLinkTest.nodeAddedAfterRotationPresentsEpoch` (fails) |
-| [operator2/06](bug-operator2-06.md) | open, not tried | `AdministrationApiTest.retryMatchesAClaimOfAPayloadWithWhitespace` (fails) |
-| [operator2/09](bug-operator2-09.md) (D17) | open, not tried | `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails), `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken` (fails) |
-| [operator3/03](bug-operator3-03.md) | open, not tried | `AvailabilityTest.nodeWithAnExpiredCertificateStillVotes` (fails) |
-| [replication3/02](bug-replication3-02.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesSurvivesARestartAfterTwoPlannedStops`, `AvailabilityTest.catalogOfSixNodesSurvivesARestartImmediatelyAfterTwoPlannedStops` (fails) |
-| [replication3/06](bug-replication3-06.md) | open, not tried | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne` (fails) |
-| [scripts3/07](bug-scripts3-07.md) | open, not tried | `ScriptTest.largeOutputWithADateFitsTheDefaultFuel` (fails) |
-| [scripts3/08](bug-scripts3-08.md) | open, not tried | `ScriptTest.exceptionInForAwaitWaitsForTheIteratorToClose` (fails) |
-| [storage3/03](bug-storage3-03.md) | open, not tried | `LostFileTest.reportsAMissingFileOfCopiedHistory` (fails) |
-| [storage3/04](bug-storage3-04.md) | open, not tried | `FullVolumeRecoveryTest.burstLeavesRoomOnFollowersWithSmallerVolumesThanTheLeader` (fails) |
-| [storage3/05](bug-storage3-05.md) | open, not tried | `FullVolumeRecoveryTest.partitionSurvivesItsLeaderWhileAFullFollowerReplacesItsRows` (fails) |
-| [storage/04](bug-storage-04.md) | partly fixed | `CatchUpLogTest.entriesAfterASnapshotOutliveAHistoryAgeOfZeroForALimitedTime`, `CatchUpLogTest.transferThatOutlastsTheHistoryBudgetCompletesOnce` (fails) |
-| [T4](bug-T4.md) | partly fixed | `SimulationTest` |
+| [operator2/09](bug-operator2-09.md) (D17) | partly fixed | `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`, `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails) |
+| [operator5/06](bug-operator5-06.md) | partly fixed | `BackupRacesTest.restoreKeepsATimeThatIsAheadUnlessOtherTenantsShareIt` |
+| [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
+| [storage6/02](bug-storage6-02.md) | not reached | `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
 | [T5](bug-T5.md) | partly fixed | `SimulationTest` |
-| [T8](bug-T8.md) | partly fixed | `SimulationTest` |
+| [tools6/04](bug-tools6-04.md) | no fix possible | `InputOptionsTest.rowMayHaveColumnNamesBelowNumbers` (fails) |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
-| [versions3/05](bug-versions3-05.md) | open, not tried | `ReplayTest.throttledReplayBlocksNoReplayOfAnotherTenant` (fails) |
-| [versions3/06](bug-versions3-06.md) | open, not tried | `AdministrationApiTest.rollbackWithAnOlderChangeIdLeavesALaterDeployInForce` (fails) |
-| [W2](bug-D4.md) | open, not tried | `RestartLimitsTest.twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange` (fails) |
-| [W3](bug-D4.md) | open, not tried | `RestartLimitsTest.plainOverrideDoesNotContinueFromARecentCopyOfADisk` (fails) |
-| [wrong-times-in-break](bug-wrong-times-in-break.md) | open, not tried | `DetectorExamplesTest.consecutiveWrongTimesInsideASilentBreakDoNotEndIt` (fails) |
+| [W2](bug-D4.md) | no fix possible | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange` (fails) |
+| [W3](bug-D4.md) | no fix possible | `RestartLimitsTest.plainOverrideContinuesFromIntactDisks`, `RestartLimitsTest.plainOverrideDoesNotContinueFromARecentCopyOfADisk` (fails) |
 | [X6](bug-X6.md) | not reached | None |
 | [admin3/01](bug-admin3-01.md) | fixed | `OutputConsumerTest.unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn` |
 | [admin3/02](bug-admin3-02.md) | fixed | `SendFilesTest.lineWithASequenceDoesNotOvertakeOneWithout` |
@@ -98,18 +101,16 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [admin3/04](bug-admin3-04.md) | fixed | `AdministrationApiTest.cursorOfADeletedSubscriptionCommitsToAnotherButNotToANamesake` |
 | [admin3/05](bug-admin3-05.md) | fixed | `AdministrationApiTest.changeIdCreatesNoRemovedStreamAndRepeatsADeletionsResult` |
 | [admin3/06](bug-admin3-06.md) | fixed | `InputOptionsTest.valuesMayEqualColumnNames`, `InputOptionsTest.refusesASecondHeaderThatHasANumericName` |
-| [C1](bug-C1.md) | fixed in the documents | None |
-| [C2](bug-C2.md) | fixed in the documents | None |
-| [C3](bug-C3.md) | fixed in the documents | None |
+| [admin6/01](bug-admin6-01.md) | fixed | `BackupRacesTest.retentionKeepsTheBackupOfARestoreThatBeganAfterTheCut` |
+| [admin6/02](bug-admin6-02.md) | fixed | `BackupRacesTest.retentionPurgesOnlyHiddenObjectsThatNoKeptBackupNeeds` |
+| [admin6/05](bug-admin6-05.md) | fixed | `EnforcementTest.reconnectingNodeNeverAcceptsARevokedToken` |
+| [admin6/06](bug-admin6-06.md) | fixed | `AdministrationApiTest.changeWithMoreStepsThanAPartitionRemembersRecordsItsCompletion` |
+| [admin6/07](bug-admin6-07.md) | fixed | `AdministrationApiTest.repeatedDeleteGetsItsFirstResult` |
+| [backlog-distance](bug-backlog-distance.md) | fixed | `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` |
 | [C4](bug-C4.md) | fixed | `RepeatedRequestTest.requestThatIsHarmfulToRepeatIsRetriedOnlyIfItHadNoEffect` |
-| [C5](bug-C5.md) | fixed in the documents | None |
-| [C7](bug-C7.md) | fixed in the documents | None |
-| [C10](bug-C10.md) | fixed in the documents | None |
-| [C11](bug-C11.md) | fixed in the documents | None |
-| [C12](bug-C12.md) | fixed in the documents | None |
+| [C8](bug-C8.md) (D12) | fixed | `FileFaultMatrixTest` |
 | [C13](bug-C13.md) | fixed | `PutTest.startsALifetimeThatKeepsItsTimersAndFromWhichAReplayStarts` |
 | [C14](bug-clients2-05.md) | fixed | `RestoredSourceTest.recordsThatTheBackupLacksAndKafkaHasDroppedAreAnErrorUntilTheOffsetIsReset` |
-| [C15](bug-T4.md) | fixed in the documents | None |
 | [C16](bug-C16.md) | fixed | None |
 | [clients2/01](bug-clients2-01.md) | fixed | `DeposedLeaderTest.compactedTopicReturnsNoStaleValue` |
 | [clients2/02](bug-clients2-02.md) | fixed | `SinkRecoveryTest.acceptedLossDoesNotCoverLaterLossAtTheSameOffset` |
@@ -120,11 +121,19 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients2/07](bug-clients2-07.md) | fixed | `DeposedLeaderTest.transactionIsAbortedIfTheDeposedLeaderVerifiedTheTopic` |
 | [clients2/08](bug-clients2-08.md) | fixed | `SendFilesTest.refusesACompressedFileWithADamagedLaterMember`, `SendFilesTest.decompressesAFile` |
 | [clients2/09](bug-clients2-09.md) | fixed | `CertificateExpiryTest` |
+| [clients2/10](bug-clients2-10.md) (D25) | fixed | `AdministrationCommandsTest.expiringTokenCreatesNoPermanentToken` |
 | [clients2/11](bug-clients2-11.md) | fixed | `SinkRecoveryTest.outputThatWasCommittedWithoutItsCursorIsNotRepeated` |
 | [clients2/12](bug-clients2-12.md) | fixed | `RecreatedStreamTest.deadLetterOfOldRecordHasTheCurrentTimestamp` |
 | [clients2/13](bug-clients2-13.md) | fixed | `DeposedLeaderTest.currentEpochIsNotReportedAsLost` |
 | [clients2/15](bug-clients2-15.md) | fixed | `SinkRecoveryTest.outputsAreNotRepeatedAfterTheCursorTopicLosesItsEnd` |
 | [clients2/16](bug-J17.md) (J17) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
+| [clients5/01](bug-clients5-01.md) | fixed | `SourceRecoveryTest.runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne` |
+| [clients5/02](bug-clients5-02.md) | fixed | `SourceRecoveryTest.runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne` |
+| [clients5/03](bug-clients5-03.md) | fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicUntilTheOffsetIsReset` |
+| [clients5/04](bug-clients5-04.md) | fixed | `SourceRecoveryTest.compressedOversizedRecordDoesNotStopTheSource` |
+| [clients5/06](bug-clients5-06.md) | fixed | `SourceRecoveryTest.recordsThatWaitForARemovedStreamSurviveACrash` |
+| [clients5/07](bug-clients5-07.md) | fixed | `SourceRecoveryTest.runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne` |
+| [clients5/08](bug-clients5-08.md) | fixed | `SourceRecoveryTest.sinkOfARestoredStreamNamesTheRemedy` |
 | [clients/01](bug-clients-01.md) | fixed | `TenantShareTest.aTenantGetsAShareOfTheMemoryForUnreadResponses` |
 | [clients/02](bug-clients-02.md) | fixed | `RoutingTest.callsDoNotTimeOutWhileShortRepliesQueueOnTheLink` |
 | [clients/03](bug-clients-03.md) | fixed | `CommandTargetTest.delayedRequestLeavesAReplacementUnchanged` |
@@ -139,8 +148,10 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients/12](bug-clients-12.md) | fixed | `SendFilesTest.holdsBackALastRowUntilItsLineEnds` |
 | [clients/13](bug-clients-13.md) | fixed | `PutTest.requestsForARemovedModuleLeaveItsNamesakeAlone` |
 | [config-byte-order-mark](bug-config-byte-order-mark.md) | fixed | `ScriptTest.jsonMayStartWithAByteOrderMark` |
+| [connectors3/01](bug-connectors3-01.md) | fixed | `RecreatedStreamTest.streamThatWasCreatedAfterACrashGetsItsFirstRecords` |
 | [connectors3/02](bug-connectors3-02.md) | fixed | `RestoredSourceTest.offsetThatIsSetBeforeTheFirstStartIsNoLoss` |
 | [connectors3/03](bug-connectors3-03.md) | fixed | `RestoredSourceTest.resetAcceptsTheLossOfARestoreOnlyAfterItsError` |
+| [connectors3/04](bug-connectors3-04.md) | fixed | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn`, `InputOptionsTest.rowMayContainTheNamesOfTheKeyAndAnotherColumn` |
 | [connectors3/05](bug-connectors3-05.md) | fixed | `SourceShutdownTest.offlinePartitionDoesNotStopTheOthersAfterACrash` |
 | [connectors3/06](bug-connectors3-06.md) | fixed | `SourceShutdownTest.sigtermDuringARebalanceCommitsOrFails` |
 | [connectors/01](bug-connectors-01.md) | fixed | `SharedPartitionTest.refusedBurstAtTheCommittedOffsetBlocksNoOtherTenant` |
@@ -155,25 +166,38 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [connectors/10](bug-connectors-10.md) | fixed | `ExamplesTest.test_webhook_prints_binary_alert_once` |
 | [console](bug-console.md) | fixed | `ConsoleTest` |
 | [core2/01](bug-core2-01.md) | fixed | `TimeTest.clockThatStepsJustAfterItsCheckIsNotRecorded` |
+| [core2/02](bug-core2-02.md) | fixed | `SkewedDeployTest` |
 | [core2/03](bug-core2-03.md) | fixed | `SegmentExpiryTest.clockThatIsAheadDeletesHistoryOnlyOnceThePeersAgree` |
+| [core2/04](bug-core2-04.md) | fixed | `DataLossTest.acceptedLossKeepsACatalogThatTheSurvivorHasFetched`, `DataLossTest.fetchedCatalogKeepsItsBinariesAndAppliesNoChangeTwice` |
+| [core2/05](bug-core2-05.md) | fixed | `VersionsTest.instanceOfALostConfigurationChangeAppliesMessages` |
+| [core2/06](bug-core2-06.md) | fixed | `DataLossTest.deposedCatalogLeaderKeepsAChangeThatItsLostSuccessorCommitted` |
 | [core2/08](bug-core2-08.md) | fixed | `DataLossTest.quarantinedDataIsKeptIfOnlyAnotherNodesLossIsAccepted` |
 | [core2/09](bug-core2-09.md) | fixed | `PreparedSegmentTest.flippedBitInTheHeaderLosesNothing` |
+| [core2/12](bug-core2-12.md) (J13) | fixed | `EnforcementTest.isolatedNodeRefusesARevokedToken` |
 | [core2/13](bug-core2-13.md) | fixed | `VersionsTest.instanceOfLostVersionIsCountedAndKeepsItsMessagesUntilAForcedRollbackTakesIt` |
 | [core2/14](bug-core2-14.md) | fixed | `DataLossTest.oldDiskOfASoleSurvivorDoesNotOverwriteTheRepairedPartition` |
 | [core2/15](bug-core2-15.md) | fixed | `StalledLeaderTest.newLeaderHasNoCapacityUntilItsFirstCommandHasCommitted` |
 | [core2/16](bug-core2-16.md) | fixed | `OldDiskTest.diskFromBeforeTheClusterGrewWaitsForTheConfiguredPeers` |
+| [core5/01](bug-core5-01.md) | fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers` |
+| [core5/02](bug-core5-02.md) | fixed | `HistoryCopyTest.historyFromASourceWhoseClockIsBehindKeepsItsAge` |
+| [core5/03](bug-core5-03.md) | fixed | `JumpFilteringClockTest.peerThatIsFarAheadConfirmsNoSmallerJump` |
+| [core5/04](bug-core5-04.md) | fixed | `TimeTest.newLeaderHoldsTimersForTheOutageOfAStream` |
+| [core5/05](bug-core5-05.md) | fixed | `HistoryCopyWaitTest.moveBesideADeadNodeKeepsTheFormerReplicaUntilTheCopyIsComplete` |
 | [core/01](bug-core-01.md) | fixed | `LossDuringMoveTest.groupContinuesFromTheNewestLogAtEveryStep` |
 | [core/02](bug-core-02.md) | fixed | `LossDuringMoveTest.groupContinuesFromTheNewestLogAtEveryStep` |
 | [core/04](bug-core-04.md) | fixed | `VoterPlannerTest.majorityOfTheCatalogSurvivesEachZone` |
 | [core/05](bug-core-05.md) | fixed | `CatchUpLogTest.readsOfDurableEntriesDoNotEachWaitForACommit` |
+| [D12](bug-D12.md) | fixed | `DiskDamageTest.damagedLastCommitsLeaveOlderDataAndNeedAnIntactMajority`, `LostFileTest.damagedLastFrameOfACrashedNodeLeavesOlderDataAndMarksEveryLog` |
 | [delayed-rollback](bug-delayed-rollback.md) | fixed | `CommandsTest.delayedRollbackLeavesALaterDeployInForce` |
 | [engine3/01](bug-engine3-01.md) | fixed | `ForwardingTest.forwardedMessagesDrainWhileTheQueuesArePastEveryLimit` |
 | [engine3/02](bug-engine3-02.md) | fixed | `ForwardingTest.forwardedMessagesDrainWhileTheQueuesArePastEveryLimit` |
-| [engine3/03](bug-engine3-03.md) | fixed | `JumpFilteringClockTest.followsAJumpAtOnceOnlyIfItWasBehindAPeer` |
+| [engine3/03](bug-engine3-03.md) | fixed | `JumpFilteringClockTest.followsAJumpAtOnceOnlyIfItWasBehindAPeer`, `PeersTest.reportsTheTimeOfAFrameToTheClock` |
 | [engine3/04](bug-engine3-04.md) | fixed | `BackupRacesTest.removalAndResetAfterTheCutNeedNoSecondCut` |
 | [engine3/05](bug-engine3-05.md) | fixed | `CatalogServiceTest.restoreIsDiscardedOnceItsCommandIsSilent` |
+| [engine3/06](bug-engine3-06.md) | fixed | `QuotaDeadlockTest.expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer` |
 | [engine3/07](bug-engine3-07.md) | fixed | `TimeTest.restoreHoldsNoTimerOfAnEarlierRestore` |
 | [engine3/08](bug-engine3-08.md) | fixed | `OutputsTest.outputsOfAnUnfinishedRestoreAreWithheldOnlyFromClusterVersion3` |
+| [engine6/02](bug-engine6-02.md) | fixed | `TenantIsolationTest.fullDeadLettersRefuseIntakeAndPauseTimersButAreNeverDropped` |
 | [engine/01](bug-engine-01.md) | fixed | `ExpiredVersionsTest.rebuildRestoresAStateThatAnEarlierRebuildLeftEmpty`, `VersionPropertyTest.statesMatchAModelThatForgetsNothing` |
 | [engine/02](bug-engine-02.md) | fixed | `QuotaDeadlockTest.timersFreeTheQuotaThatFullOutboxesWaitFor`, `QuotaDeadlockTest.randomPipelineDrainsWithNoDiscardAndNoHigherQuota` |
 | [engine/03](bug-engine-03.md) | fixed | `ExpiredVersionsTest.droppedBinaryKeepsItsLayout`, `VersionRulesTest.thousandsOfDeploysKeepEveryLayoutInABoundedList` |
@@ -193,19 +217,36 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [history/06](bug-history-06.md) | fixed | `AvailabilityTest.nodeThatDiesDuringMovesIsDemotedSoThatAnotherCanRestart` |
 | [history/07](bug-history-07.md) | fixed | `OldDiskTest.rebuiltDiskThatRestartsAtOnceIsNotOld` |
 | [history/08](bug-history-08.md) | fixed | `OldDiskTest.markRisesWhileOneReplicaCannotRecover` |
-| [J31](bug-J31.md) | disproved | None |
-| [J34](bug-J34.md) | fixed | None |
+| [J11](bug-J11.md) | fixed | `IntakeQueueTest.forwardedFramesOfACongestedPartitionAreBoundedAndLeaveRoomForOthers` |
+| [J12](bug-J12.md) | fixed | `AvailabilityTest.nodeBehindTheClusterEpochHandsOverItsLeaderships` |
+| [J17](bug-J17.md) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
+| [J19](bug-J19.md) | fixed | `PurgeTest.entriesOfACatchUpExpireByTheOriginalDeadlineIfManySegmentsPrecedeAPowerLoss` |
+| [J27](bug-J27.md) | fixed | `StallTest.leaderWithAWrongClockHandsOverToAVoterThatStalls` |
+| [J28](bug-J28.md) | fixed | `ReplicaHostTest.entryOfAnUnknownTypeIsNotSkipped`, `VersionsTest.malformedRecordIsNotReportedAsMalformedInput` |
+| [J34](bug-J34.md) | fixed | `InstanceCheckerTest.letsAnUnansweredResetKeepAnEmptyInstanceOnlyOnce`, `ArchitectureTest`, `VersionRetentionTest` |
+| [kafka4/01](bug-kafka4-01.md) | fixed | `DetectorExamplesTest.lateReportKeepsAShortDriveBetweenTwoStops` |
+| [kafka4/02](bug-kafka4-02.md) (backlog-distance) | fixed | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` |
 | [known/02](bug-known-02.md) | fixed | `CommandTargetTest.removalOfAStreamDiscardsItsForwardedMessagesOnlyIfConfirmed` |
 | [known/03](bug-known-03.md) | fixed | `TimeTest.restoreIsAnOutageOfItsStreams` |
 | [known/04](bug-known-04.md) | fixed | `UnavailableMarkTest.sourceSendsNothingUntilEveryPartitionHasShownItsMark` |
 | [known/05](bug-known-05.md) | fixed | `SequencesTest.duplicatesLetNoMessageOvertakeAnUnappliedOne` |
 | [known/06](bug-known-06.md) | fixed | `CommandTargetTest.delayedDeletionAtAQuotaLeavesALaterLifetimeUnchanged` |
+| [known/07](bug-known-07.md) | fixed | `HistoryCopyTest.followerThatLagsIntoASnapshotCopiesWhatItMissed`, `HistoryGapTest` |
+| [known/10](bug-known-10.md) | fixed | `DataLossTest.soleSurvivorAcknowledgesNoCatalogChange` |
 | [known/11](bug-known-11.md) | fixed | `DataLossTest.overrideIsRefusedIfTheStatusBehindItIsOutdated` |
 | [known/12](bug-known-12.md) | fixed | `FullVolumeRecoveryTest.burstOfOneTenantLeavesRoomForASmallTenantAndForItsRemoval` |
 | [known/14](bug-known-14.md) | fixed | `DataLossTest.catalogContinuesFromLogsThatPrecedeTheLastChangeOfItsVoters` |
 | [known/15](bug-known-15.md) | fixed | `LostFileTest.keepsItsGroupsAfterOneFlippedBitInTheManifest` |
 | [known/16](bug-known-16.md) | fixed | `PeerLinkTest.cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere` |
 | [known/17](bug-known-17.md) | fixed | `ModuleLoadingTest.aRepeatedDeployNeedsNoRoomInThePool` |
+| [lead5/01](bug-lead5-01.md) | fixed | `DataLossTest.spareNodesReplaceTheLostVotersAtOnce` |
+| [leads5/01](bug-leads5-01.md) | fixed | `OutputConsumerTest.refusesACursorThatStandsForTheCommitsOfADeletedSubscription` |
+| [leads5/02](bug-leads5-02.md) | fixed | `BackupRacesTest.refusedRestoreDiscardsNoRunningOne` |
+| [leads5/03](bug-leads5-03.md) | fixed | `BackupRacesTest.damagedManifestDoesNotLetAnotherClusterDeleteBackups` |
+| [leads5/04](bug-leads5-04.md) | fixed | `ObjectStoreTest.uploadHasTheChecksumThatObjectLockRequires` |
+| [leads5/05](bug-leads5-05.md) | fixed | `ClusterDirectoryTest.setAddressKeepsTheNodesWhoseFilesAreElsewhere` |
+| [leads5/06](bug-leads5-06.md) | fixed | `GuestRandomnessTest` |
+| [leads5/07](bug-leads5-07.md) | fixed | `ClientGroupTest.peerWithoutTheTokenNeitherJoinsNorEndsTheRun` |
 | [leads/01](bug-leads-01.md) | fixed | `SendFilesTest.sequencedRowIsHeldBackUntilItsLineEnds` |
 | [leads/02](bug-leads-02.md) | fixed | `BackupRacesTest.restoresStreamsWhoseVersionsExceedOneRequest` |
 | [leads/03](bug-leads-03.md) | fixed | `CommandsTest.collectorSumsEachTenantsModulesOnceAndLetsTenantsTakeTurns` |
@@ -224,18 +265,28 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [leads/17](bug-leads-17.md) | fixed | `CommandTargetTest.definiteErrorHadNoEffect` |
 | [leads/18](bug-leads-18.md) | fixed | `CommandTargetTest.definiteErrorHadNoEffect` |
 | [leads/19](bug-leads-19.md) | fixed | `BackupRacesTest.discardsAnUnfinishedRestoreThatExceedsOneChange` |
+| [manifest-copy](bug-manifest-copy.md) | fixed | `CrashConsistencyTest.survivesADamagedManifestAfterAPowerLossAtEachOperation` |
 | [memory3/01](bug-memory3-01.md) | fixed | `MemoryBoundsTest.forwardMarksTakeSpareMemoryAndNoRoomOfSources` |
 | [memory3/02](bug-memory3-02.md) | fixed | `ResponseMemoryTest.readsThatWaitForPartitionsLeaveRoomForAReadOfTheCatalog` |
 | [operator2/01](bug-operator2-01.md) | fixed | `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut` |
 | [operator2/02](bug-operator2-02.md) | fixed | `InitializationTest.warmUpEndsBeforeTheMessageThatDrawsASeed` |
 | [operator2/03](bug-operator2-03.md) | fixed | `BackupRacesTest.keepsTheForwardedMessagesOfAStreamThatDrainsAndIsRemovedAfterTheCut` |
+| [operator2/04](bug-operator2-04.md) | fixed | `PeerLinkTest.nodeAddedAfterRotationPresentsEpoch`, `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpoch` |
 | [operator2/05](bug-operator2-05.md) | fixed | `ObjectStoreTest.s3ServerStoresObjects` |
+| [operator2/06](bug-operator2-06.md) | fixed | `AdministrationApiTest.retryMatchesAClaimOfAPayloadWithWhitespace` |
 | [operator2/07](bug-operator2-07.md) | fixed | `ErasureTest.forwardedMessagesThatWaitForTheirTurnDoNotBringTheKeyBack` |
 | [operator2/08](bug-operator2-08.md) | fixed | `VersionRulesTest.converterOfFormat1ThatReturnsAfterAnotherBinaryOfItsLayoutStartsALayout` |
 | [operator2/10](bug-operator2-10.md) | fixed | `BackupRacesTest.scheduledBackupDoesNotDisplaceWhatIsStillToBeRestored` |
 | [operator2/11](bug-operator2-11.md) | fixed | `ClusterDirectoryTest.laterNodeDoesNotGetReplacedToken` |
 | [operator3/01](bug-operator3-01.md) | fixed | `ResponseMemoryTest.tenantReadsAnObjectWhileItsReportIsBuilt` |
 | [operator3/02](bug-operator3-02.md) | fixed | `JumpFilteringClockTest.peerThatIsSlightlyAheadConfirmsNoLargeJump` |
+| [operator3/03](bug-operator3-03.md) | fixed | `AvailabilityTest.nodeWithAnExpiredCertificateStillVotes` |
+| [operator5/01](bug-operator5-01.md) | fixed | `ObjectStoreTest.s3ServerStoresObjects` |
+| [operator5/02](bug-operator5-02.md) | fixed | `BackupRacesTest.retentionKeepsTheBackupOfARestoreThatBeganAfterTheCut` |
+| [operator5/03](bug-operator5-03.md) | fixed | `TimeTest.restoreDoesNotEndTheHoldOfAnEarlierRestore` |
+| [operator5/04](bug-operator5-04.md) | fixed | `ErasureTest.deliveryOfAStoredMessageRequestsAPurgeThatKeepsHistory` |
+| [operator5/05](bug-operator5-05.md) | fixed | `BackupRacesTest.fullBackupDeletesEarlierDataThatARunningBackupWouldShare`, `BackupRacesTest.fullBackupReportsThatALaterOneMayShareEarlierData` |
+| [operator5/07](bug-operator5-07.md) | fixed | `HistoryCopyWaitTest.statusIsHealthyOnlyOnceAReplacedDiskHasItsHistory` |
 | [operator/01](bug-operator-01.md) | fixed | `ClusterCommandsTest.copyOnOtherPortsNeverReachesTheOriginal` |
 | [operator/02](bug-operator-02.md) | fixed | `BackupRacesTest.restoredTenantFollowsTheDefaultQuotas` |
 | [operator/03](bug-operator-03.md) | fixed | `BackupRacesTest.tenantWhoseRestoreEndsAfterTheCutIsBackedUpWhole` |
@@ -245,8 +296,10 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator/07](bug-operator-07.md) | fixed | `SendFilesTest.resumesWhereOnePartitionIsFarAheadOfAnother` |
 | [operator/08](bug-operator-08.md) | fixed | `BackupRacesTest.sharesNoDamagedObjectWithTheBackupBefore` |
 | [operator/09](bug-operator-09.md) | fixed | `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut` |
+| [quarantine-space](bug-quarantine-space.md) | fixed | `LostFileTest.quarantineOnAFullVolumeWaitsForSpace` |
 | [regexp-captures](bug-sandbox-04.md) | fixed | `ScriptConformanceTest.generatedExpressionsMatchNode` |
 | [replication3/01](bug-replication3-01.md) | fixed | `HistoryCopyTest.moveCopiesInputsThatTheLeadersUntrimmedLogLacks` |
+| [replication3/02](bug-replication3-02.md) | fixed | `AvailabilityTest.catalogOfSixNodesSurvivesARestartImmediatelyAfterTwoPlannedStops` |
 | [replication3/03](bug-replication3-03.md) | fixed | `DataLossTest.secondNodeRepairsMorePartitionsThanItsMoveLimit` |
 | [replication3/04](bug-replication3-04.md) | fixed | `AvailabilityTest.sixVotersOfAMixedClusterDemoteAStoppingNodeBeforeItExits` |
 | [replication3/05](bug-replication3-05.md) | fixed | `HistoryCopyTest.rebuiltReplicaOfAnIdleGroupCopiesItsHistory` |
@@ -268,25 +321,43 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [scripts3/04](bug-scripts3-04.md) | fixed | `VehicleDistanceTest.liveRowAfterALapWithAWrongClockIsNoBacklog` |
 | [scripts3/05](bug-scripts3-05.md) | fixed | `BackupRacesTest.olderReleasesNeverGetAModuleOfClusterVersion3` |
 | [scripts3/06](bug-scripts3-06.md) | fixed | `DetectorExamplesTest.spansHaveTheirOwnLayout` |
+| [scripts3/07](bug-scripts3-07.md) | fixed | `ScriptTest.largeOutputWithADateFitsTheMaximumFuel`, `ScriptTest.checkedStateNeedsNoMoreFuelThanOnTheFirstEngine` |
+| [scripts3/08](bug-scripts3-08.md) | fixed | `ScriptTest.exceptionInForAwaitWaitsForTheIteratorToClose` |
+| [segment-size](bug-segment-size.md) | fixed | `FullVolumeTest.segmentsFitTheReserveEvenIfTheLogBudgetExceedsTheVolume` |
 | [simulator/01](bug-simulator-01.md) | fixed | `SimulationTest` |
-| [storage3/01](bug-storage3-01.md) | fixed | `HistoryCopyTest.historyExpiresOnARestartedNodeWhoseClockIsSlightlyAhead` |
+| [storage3/01](bug-storage3-01.md) | fixed | `StorageReportsTest.restartedFollowerExpiresHistoryByTheTimeOfAQuorum` |
 | [storage3/02](bug-replication3-07.md) (replication3/07) | fixed | `SegmentExpiryTest.historyThatIsCopiedWhileTheClockIsAheadExpiresOnTime` |
+| [storage3/03](bug-storage3-03.md) | fixed | `LostFileTest.reportsAMissingFileOfCopiedHistory` |
+| [storage3/04](bug-storage3-04.md) | fixed | `FullVolumeRecoveryTest.burstLeavesRoomOnFollowersWithSmallerVolumesThanTheLeader` |
+| [storage3/05](bug-storage3-05.md) | fixed | `FullVolumeRecoveryTest.partitionSurvivesItsLeaderWhileAFullFollowerReplacesItsRows`, `ReplacedReplicaTest` |
 | [storage3/06](bug-storage3-06.md) | fixed | `FullVolumeTest.entriesOnAFullVolumeDelayIntakeOnlyBriefly` |
+| [storage6/01](bug-storage6-01.md) | fixed | `LostFileTest.formatMarkerExcludesOlderReleasesUntilEveryGroupHasSavedItsHardState` |
+| [storage6/03](bug-storage6-03.md) | fixed | `LostFileTest.unreadableActiveSegmentMovesToTheQuarantine` |
+| [storage6/04](bug-storage6-04.md) | fixed | `HistoryCopyTest.replicaWithLostCommitsCopiesInputsThatItsLeaderLacks` |
+| [storage6/05](bug-storage6-05.md) | fixed | `LostFileTest.startFailsUntilTheCopyOfADamagedSegmentFits` |
 | [storage/01](bug-storage-01.md) | fixed | `MemoryBoundsTest.followersThatCatchUpStayNearTheInstanceBudget` |
 | [storage/02](bug-storage-02.md) | fixed | `MemoryBoundsTest.followersThatCatchUpStayNearTheInstanceBudget` |
 | [storage/03](bug-storage-03.md) | fixed | `MemoryBoundsTest.aFollowerKeepsNoReferenceToAppliedEntries` |
+| [storage/04](bug-storage-04.md) | fixed | `CatchUpLogTest.transferThatOutlastsTheHistoryBudgetCompletesOnce` |
 | [storage/05](bug-storage-05.md) | fixed | `ForwardingTest.queuesStayWithinTheirMemoryWhileOtherMessagesApply` |
 | [storage/06](bug-storage-06.md) | fixed | `LostFileTest.runsOnWithoutAFileThatHoldsNoData` |
 | [storage/07](bug-storage-07.md) | fixed | `LostFileTest.reportsAMissingHistorySegmentAndKeepsOlderOnes` |
 | [storage/08](bug-storage-08.md) | fixed | `LostFileTest.startsWithAnUnreadableRunAndEmptiesOnlyItsGroup` |
 | [storage/09](bug-storage-09.md) | fixed | `FullVolumeRecoveryTest.fullFollowerRecoversAfterMostOfItsDataIsRemoved` |
-| [T1](bug-T1.md) | fixed | `FaultRunTest.replaysWholeHistoriesAfterAllNodesAreKilled` |
+| [T1](bug-T1.md) | fixed | `FaultRunTest.findsNoViolationWithDamagedFiles`, `FaultRunTest.replaysWholeHistoriesAfterAllNodesAreKilled` |
 | [T2](bug-T2.md) | fixed | None |
 | [T3](bug-T3.md) | fixed | `SimulationTest.keepsEveryInvariantAcrossAcceptedLosses` |
+| [T4](bug-T4.md) | fixed | `SimulationTest.keepsEveryInvariantInAPipeline` |
 | [T6](bug-T6.md) | fixed | `SimulationTest` |
 | [T7](bug-T7.md) | fixed | `SimulationTest` |
+| [T8](bug-T8.md) | fixed | `SimulationTest` |
 | [T9](bug-T9.md) | fixed | `PreparedSegmentTest` |
 | [T10](bug-T10.md) | fixed | `TenantIsolationTest.tenantOverItsFuelWaitsWhileAnotherGoesOn` |
+| [tools6/01](bug-tools6-01.md) | fixed | `VehicleDistanceTest.backlogRightAfterParkingIsInserted` |
+| [tools6/02](bug-tools6-02.md) | fixed | `VehicleDistanceTest.liveRowAfterOneWrongTimeAndShortStepsIsNoBacklog` |
+| [tools6/03](bug-tools6-03.md) | fixed | `InputOptionsTest.refusesASecondHeaderWithANewNumericName` |
+| [tools6/05](bug-tools6-05.md) | fixed | `DetectorExamplesTest.consecutiveWrongTimesInsideAReportedBreakDoNotEndIt` |
+| [tools6/06](bug-tools6-06.md) | fixed | `ExamplesTest.test_spool_lists_streams_without_reading_their_rows` |
 | [user/01](bug-user-01.md) | fixed | `SendFilesTest.messageWithASequenceAppliesOnce`, `SendFilesTest.refusesAMessageForAnotherStream` |
 | [user/02](bug-user-02.md) | fixed | `ScriptTest.bufferViewDeliversOnlyItsOwnBytes` |
 | [user/03](bug-user-03.md) | fixed | `RebuildTest.trappedTimerRunsOnlyWhenItIsResubmitted` |
@@ -303,9 +374,22 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [versions3/01](bug-versions3-01.md) | fixed | `ExpiredVersionsTest.messageKeepsTheGenerationOfAnEmptyInstance` |
 | [versions3/02](bug-versions3-02.md) | fixed | `RebuildTest.trappedTimerThatAnotherTimerSetRunsOnce` |
 | [versions3/03](bug-versions3-03.md) | fixed | `LifecycleCommandsTest.importRefusesStatesThatAreOlderThanAnUpgradeOrAReset` |
-| [versions3/04](bug-versions3-04.md) | fixed | `ExpiredVersionsTest.messageKeepsTheGenerationOfAnEmptyInstance` |
+| [versions3/04](bug-versions3-04.md) | fixed | `ExpiredVersionsTest.replayOfAnEmptyInstanceHasEveryMessageSinceItsReset` |
+| [versions3/05](bug-versions3-05.md) | fixed | `ReplayTest.throttledReplayBlocksNoReplayOfAnotherTenant`, `ReplayTest.throttledReplayThatFillsThePoolPausesForOtherTenantsAndKeepsItsPosition` |
+| [versions3/06](bug-versions3-06.md) | fixed | `AdministrationApiTest.rollbackWithAnOlderChangeIdLeavesALaterDeployInForce` |
+| [wrong-times-in-break](bug-wrong-times-in-break.md) | fixed | `DetectorExamplesTest.consecutiveWrongTimesInsideASilentBreakDoNotEndIt` |
 | [X1](bug-X1.md) | fixed | `LinearizabilityCheckerTest.findsAnEarlyUnknownCallBehindManyIrrelevantOnes` |
 | [X2](bug-X2.md) | fixed | `InputOptionsTest.namesGzipAsTheCause` |
 | [X3](bug-X3.md) | fixed | `HttpWireTest.aTargetInAbsoluteFormIsServed` |
 | [X4](bug-X4.md) | fixed | `PathEncodingTest.opensANonAsciiDirectoryInALatin1Locale` |
 | [X5](bug-X5.md) | fixed | `ZeroSizeVolumeTest.storageAcceptsWritesOrRefusesToOpen` |
+| [C1](bug-C1.md) | fixed in the documents | None |
+| [C2](bug-C2.md) | fixed in the documents | None |
+| [C3](bug-C3.md) | fixed in the documents | None |
+| [C5](bug-C5.md) | fixed in the documents | None |
+| [C7](bug-C7.md) | fixed in the documents | None |
+| [C10](bug-C10.md) | fixed in the documents | None |
+| [C11](bug-C11.md) | fixed in the documents | None |
+| [C12](bug-C12.md) | fixed in the documents | None |
+| [C15](bug-T4.md) | fixed in the documents | None |
+| [J31](bug-J31.md) | disproved | None |

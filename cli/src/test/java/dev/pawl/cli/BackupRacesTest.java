@@ -1,5 +1,4 @@
 package dev.pawl.cli;
-import dev.pawl.testing.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import dev.pawl.protocol.WireWriter;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import dev.pawl.server.local.Polling;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
