@@ -1,10 +1,12 @@
 # The last round
 
-Passes so far: **2** of 4.
+Passes so far: **3** of 4.
 
 Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the areas that end in 2), and ten of the fixes (those that end in 3 or 4).
 
-Pass 2, on the same day, had three of d56cad7b (5), and six of its fixes (6). Its cost in speed is not measured yet.
+Pass 2, on the same day, had three of d56cad7b (5), and six of its fixes (6).
+
+Pass 3, on the same day, had three of 467ed3cd (8), and more of its fixes (9).
 
 ## Cost in speed
 
@@ -85,6 +87,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [loss6/02](bug-loss6-02.md) | not reached | None |
 | [loss6/03](bug-loss6-03.md) | not reached | None |
 | [missed-thefts](bug-missed-thefts.md) | tried and failed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
+| [operator2/04](bug-operator2-04.md) | tried and failed | `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpoch` (fails) |
 | [operator2/09](bug-operator2-09.md) (D17) | partly fixed | `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`, `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails) |
 | [operator5/06](bug-operator5-06.md) | partly fixed | `BackupRacesTest.restoreKeepsATimeThatIsAheadUnlessOtherTenantsShareIt` |
 | [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
@@ -271,7 +274,6 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator2/01](bug-operator2-01.md) | fixed | `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut` |
 | [operator2/02](bug-operator2-02.md) | fixed | `InitializationTest.warmUpEndsBeforeTheMessageThatDrawsASeed` |
 | [operator2/03](bug-operator2-03.md) | fixed | `BackupRacesTest.keepsTheForwardedMessagesOfAStreamThatDrainsAndIsRemovedAfterTheCut` |
-| [operator2/04](bug-operator2-04.md) | fixed | `PeerLinkTest.nodeAddedAfterRotationPresentsEpoch`, `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpoch` |
 | [operator2/05](bug-operator2-05.md) | fixed | `ObjectStoreTest.s3ServerStoresObjects` |
 | [operator2/06](bug-operator2-06.md) | fixed | `AdministrationApiTest.retryMatchesAClaimOfAPayloadWithWhitespace` |
 | [operator2/07](bug-operator2-07.md) | fixed | `ErasureTest.forwardedMessagesThatWaitForTheirTurnDoNotBringTheKeyBack` |
