@@ -124,7 +124,7 @@ final class Election {
     Electorate electorate = request.electorate();
     boolean mayVote =
         !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate, request.last());
-    boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request);
+    boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request, envelope.term());
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
     } else if (isEligible && (votedForId == Replica.NO_NODE || votedForId == envelope.senderId())) {
@@ -198,7 +198,7 @@ final class Election {
     respond(envelope, request, isVacant && isEligible);
     if (isVacant && isEligible) {
       deferTo(candidateId);
-    } else if (isVacant && isPreferredToCandidate(request)) {
+    } else if (isVacant && isPreferredToCandidate(request, envelope.term())) {
       hasRefusedOlderLog = true;
       if (attemptCount == 0 && !hasIncumbent()) {
         deadlineNanos = Math.min(deadlineNanos, host.getNowNanos());
@@ -216,13 +216,16 @@ final class Election {
     }
   }
 
-  private boolean isPreferredToCandidate(VoteRequest request) {
-    return request.last().isBefore(group.log.getLastPosition());
+  /** A log as new as this one is refused if it has commands that only this replica would drop. */
+  private boolean isPreferredToCandidate(VoteRequest request, long term) {
+    LogPosition last = group.log.getLastPosition();
+    return request.last().isBefore(last)
+        || (request.last().equals(last) && group.getLastKeptIndex(term) < last.index());
   }
 
-  private boolean isAcceptableLog(VoteRequest request) {
+  private boolean isAcceptableLog(VoteRequest request, long term) {
     HardState hardState = group.log.getHardState();
-    return !isPreferredToCandidate(request)
+    return !isPreferredToCandidate(request, term)
         && (request.last().index() > 0
             || Set.copyOf(request.electorate().getVoters())
                 .equals(Set.copyOf(hardState.initialVoters())));

@@ -14,7 +14,8 @@ import java.util.List;
  *     up since. It cannot know whether it had data before, so a joining replica is flagged too.
  * @param initialVoters the voters with which a group with an empty log may start, or empty
  * @param joinVersion the membership version for which this replica was created empty
- * @param lastOwnCommit part of the stored format, which only earlier releases use
+ * @param lastOwnCommit the term in which this replica last stopped leading with an uncommitted
+ *     destructive command, and the index before that command
  * @param membershipEntries the recent membership entries, so that a restart need not read the log
  *     for them. Each is saved before it is appended, so some may not be in the log.
  */
@@ -45,6 +46,11 @@ record HardState(
   }
 
   HardState withJoinVersion(long joinVersion) {
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+  }
+
+  HardState withLastOwnCommit(LogPosition lastOwnCommit) {
     return new HardState(
         term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }

@@ -52,7 +52,8 @@ final class Leader {
     this.group = group;
     host = group.host;
     log = group.log;
-    firstIndex = log.getLastIndex() + 1;
+    firstIndex = group.getLastKeptIndex(group.getTerm()) + 1;
+    group.onOverwrite(firstIndex);
     recentCommitIndex = firstIndex;
     caughtUpIndex = firstIndex;
     lastProgressNanos = host.getNowNanos();

@@ -125,7 +125,9 @@ public final class CatalogMachine implements StateMachine {
     List<Mutation> mutations = transaction.finish();
     if (!mutations.isEmpty()) {
       advance(transaction.getCatalog(), mutations);
-      long index = replica.propose(CatalogFormat.encodeEntry(mutations));
+      byte[] entry = CatalogFormat.encodeEntry(mutations);
+      long index =
+          transaction.isDestructive() ? replica.proposeDestructive(entry) : replica.propose(entry);
       uncommitted.add(new Proposal(index, catalog, mutations));
     }
   }

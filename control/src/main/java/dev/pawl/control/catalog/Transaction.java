@@ -18,6 +18,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,11 @@ public final class Transaction {
   /** Returns whether a node that lacks these mutations would give answers that they contradict. */
   public boolean needsEnforcement() {
     return mutations.stream().anyMatch(this::needsEnforcement);
+  }
+
+  /** Returns whether partitions delete or convert data because of these mutations. */
+  boolean isDestructive() {
+    return mutations.stream().anyMatch(this::isDestructiveMutation);
   }
 
   public int allocateStreamId() {
@@ -170,6 +176,26 @@ public final class Transaction {
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;
     };
+  }
+
+  private boolean isDestructiveMutation(Mutation mutation) {
+    return switch (mutation.row()) {
+      case StreamRow stream -> mutation.isDeletion() || replacesModuleOrSubscription(stream);
+      case TenantRow _ -> mutation.isDeletion();
+      case SubscriptionRow row -> mutation.isDeletion() || row.replacesDefault();
+      case ReplacedDefaultsRow _ -> true;
+      case ClusterRow _, CountersRow _, NodeRow _, Assignment _, TokenRow _, RestoresRow _ -> false;
+      case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
+          false;
+    };
+  }
+
+  private boolean replacesModuleOrSubscription(StreamRow stream) {
+    StreamDefinition next = stream.definition();
+    StreamRow previous = before.findStreamRow(next.id());
+    return previous != null
+        && !(next.modules().containsAll(previous.definition().modules())
+            && next.subscriptions().containsAll(previous.definition().subscriptions()));
   }
 
   private boolean hadStreams(String tenantName) {

@@ -153,8 +153,24 @@ public final class CatalogService {
     Failure refusal = limiter.tryCharge(principal, attempt.request().getCost());
     if (refusal != null) {
       attempt.responder().fail(refusal);
-      return;
+    } else if (isRemoval(attempt.request())) {
+      // An isolated leader must not log a removal, which an accepted loss could later commit.
+      writer.answerAfterConfirmation(attempt.responder(), () -> dispatchChange(attempt));
+    } else {
+      dispatchChange(attempt);
     }
+  }
+
+  /** The other requests that delete or convert data first commit a hold of their stream. */
+  private static boolean isRemoval(CatalogRequest<?> request) {
+    return switch (request) {
+      case RemoveTenant _, RemoveStream _, RemoveModule _, DeleteSubscription _ -> true;
+      case CreateSubscription create -> create.replacesDefault();
+      default -> false;
+    };
+  }
+
+  private void dispatchChange(Attempt attempt) {
     Function<Transaction, Record> command =
         excludeNamesakes(
             attempt, transaction -> execute(transaction, attempt.responder(), attempt.request()));

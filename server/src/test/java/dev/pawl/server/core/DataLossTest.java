@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
@@ -12,6 +13,7 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClusterStatus;
@@ -34,6 +36,7 @@ import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters in which most replicas of a group have lost their disks. */
@@ -475,6 +478,61 @@ class DataLossTest {
     assertThat(cluster.callCatalog(new ListTenants()).tenants())
         .as("tenants after the loss")
         .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void acceptedLossAppliesNoRemovalThatAnIsolatedLeaderReceived(
+      boolean removesTenant, boolean isDeposed) {
+    createCluster(3, 1);
+    deploy("kept");
+    int survivorId = cluster.getCatalogLeaderId();
+    ChangeId changeId = cluster.beginChange();
+    cluster.isolate(List.of(survivorId));
+    CatalogRequest<?> removal =
+        removesTenant ? new RemoveTenant("acme") : new RemoveStream("acme", "kept", true);
+    var _ = cluster.submitChange(survivorId, Principal.OPERATOR, removal, changeId);
+
+    checkStreamSurvivesLoss(survivorId, isDeposed);
+  }
+
+  @Test
+  void deposedCatalogLeaderDropsItsUncommittedRemoval() {
+    checkStreamSurvivesLoss(isolateLeaderAfterItLogsARemoval(), true);
+  }
+
+  @Test
+  @ExpectedFailure(value = "loss6/02", message = "streams after the loss")
+  void crashedCatalogLeaderDropsItsUncommittedRemoval() {
+    checkStreamSurvivesLoss(isolateLeaderAfterItLogsARemoval(), false);
+  }
+
+  /** Returns the leader's id. Its followers confirm it, and then receive nothing more from it. */
+  private int isolateLeaderAfterItLogsARemoval() {
+    createCluster(3, 1);
+    deploy("kept");
+    cluster.events.runFor(1_000);
+    int leaderId = cluster.getCatalogLeaderId();
+    ChangeId changeId = cluster.beginChange();
+    var _ = cluster.submitChange(leaderId, Principal.OPERATOR, new RemoveTenant("acme"), changeId);
+    Stream.of(1, 2, 3)
+        .filter(id -> id != leaderId)
+        .forEach(id -> cluster.events.schedule(300_000, () -> cluster.cutDirection(leaderId, id)));
+    return leaderId;
+  }
+
+  private void checkStreamSurvivesLoss(int survivorId, boolean isDeposed) {
+    cluster.events.runFor(isDeposed ? 3_000 : 100);
+    cluster.kill(survivorId);
+    cluster.heal();
+    assertThat(cluster.callCatalog(new ListStreams(null)).streams()).hasSize(1);
+
+    wipeAndStart(Stream.of(1, 2, 3).filter(id -> id != survivorId).toList(), survivorId);
+    runPrintedCommand(survivorId);
+
+    assertThat(cluster.callCatalog(new ListStreams(null)).streams())
+        .as("streams after the loss")
+        .hasSize(1);
   }
 
   @Test
