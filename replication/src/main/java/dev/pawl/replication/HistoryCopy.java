@@ -142,7 +142,7 @@ final class HistoryCopy {
               chunk,
               isStored -> {
                 if (isStored && !isFinished) {
-                  requestOrImport(entries.getLast());
+                  group.log.getWal().findHistoryStart(next -> continueCopy(oldest, next));
                 } else {
                   finish();
                 }
@@ -150,6 +150,18 @@ final class HistoryCopy {
       successor = null;
       chunk = HistoryChunk.EMPTY;
       sourceIndex = 0;
+    }
+  }
+
+  /**
+   * Continues at the newest remaining gap, so that entries which this replica has are not stored
+   * twice. If {@code next} does not precede {@code previous}, the imported chunk has expired.
+   */
+  private void continueCopy(LogEntry previous, @Nullable LogEntry next) {
+    if (next == null || next.index() >= previous.index() || isFinished) {
+      finish();
+    } else {
+      requestOrImport(next);
     }
   }
 

@@ -15,6 +15,7 @@ class HistoryCopyWaitTest {
   private static final long DISK_LATENCY_NANOS = 100_000_000;
 
   private final TestCluster cluster = new TestCluster(0);
+  private TestStream stream;
 
   @BeforeEach
   void writeHistory() {
@@ -24,13 +25,17 @@ class HistoryCopyWaitTest {
     }
     cluster.callNode(1, TestCluster.createInit(1, 1, 2, 3));
     cluster.waitUntilHealthy();
-    TestStream stream =
+    stream =
         new TestStream(
             cluster,
             "acme",
             "s",
             "(module (memory (export \"memory\") 1) (func (export \"on_message\")))");
-    for (int sequence = 0; sequence < 600; sequence++) {
+    sendMessages(0, 600);
+  }
+
+  private void sendMessages(int firstSequence, int count) {
+    for (int sequence = firstSequence; sequence < firstSequence + count; sequence++) {
       assertThat(stream.sendMessages(sequence, List.of("key"), "x".repeat(50_000))).isEqualTo(1);
     }
   }
@@ -56,6 +61,20 @@ class HistoryCopyWaitTest {
     cluster.waitUntil(status -> status.members().size() == 3);
 
     checkCopyIsComplete(4);
+  }
+
+  /** A second copy of the 30 MB that it has would take the budget of older history. */
+  @Test
+  void followerThatMissedTenMegabytesCopiesOnlyThose() {
+    cluster.kill(3);
+    cluster.events.runFor(10_000);
+    sendMessages(600, 200);
+    cluster.events.runFor(10_000);
+    cluster.start(3);
+
+    cluster.waitUntilHealthy();
+
+    assertThat(countHistoryFiles(3)).as("chunks of 1 MiB").isBetween(8L, 12L);
   }
 
   private void checkCopyIsComplete(int nodeId) {
