@@ -99,7 +99,10 @@ public final class VersionRules {
           "module %s no longer retains version %d; name one of its last %d versions"
               .formatted(module.name(), targetNumber, RECENT_VERSION_COUNT));
     }
-    if (current.getCodeId().equals(target.getCodeId()) && (current.isForced() || !isForced)) {
+    // A binary that release 0.1.0 deployed twice can have two layouts.
+    if (current.getCodeId().equals(target.getCodeId())
+        && current.layout() == target.layout()
+        && (current.isForced() || !isForced)) {
       return Optional.empty();
     }
     return Optional.of(restoreVersion(target, number, isForced, nowMillis));

@@ -91,6 +91,17 @@ class VersionRulesTest {
   }
 
   @Test
+  void rollbackReturnsToAnotherLayoutOfTheCurrentBinary() throws InvalidModuleException {
+    List<Version> migrated = migrateVersions("a", "up1", "b", "up1");
+    versions.clear();
+    versions.addAll(migrated);
+
+    assertThat(rollBack(2, false)).as("the first rollback").map(Version::layout).hasValue(2);
+    assertThat(rollBack(2, false)).as("the repeated rollback").isEmpty();
+    assertThat(rollBack(4, false)).map(Version::layout).hasValue(4);
+  }
+
+  @Test
   void versionsOfFormat1GetTheirLayoutsFromTheirBinaries() throws InvalidModuleException {
     List<Version> migrated = migrateVersions("a", "up1", "up1", "b", "up2", "b");
 
