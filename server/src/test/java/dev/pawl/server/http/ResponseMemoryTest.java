@@ -10,6 +10,8 @@ import dev.pawl.server.config.Pools;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseMemoryTest {
   private final Pool pool = createSmallPools().httpResponses();
@@ -37,6 +39,33 @@ class ResponseMemoryTest {
             () -> memory.buildResponse(1, ResponseMemory.OBJECT_BYTES, Responses::createEmpty));
 
     assertThat(response.status().code()).isEqualTo(204);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ResponseMemory.PAGE_BYTES, ResponseMemory.REPORT_BYTES})
+  void tenantReadsAListOrLogsWhileItsReplayRuns(long reservedBytes) throws IOException {
+    FullHttpResponse response =
+        memory.buildResponse(
+            1,
+            ResponseMemory.REPLAY_BYTES,
+            () -> memory.buildResponse(1, reservedBytes, Responses::createEmpty));
+
+    assertThat(response.status().code()).isEqualTo(204);
+  }
+
+  @Test
+  void finishedReplayIsChargedAndRenderedEvenIfThePoolIsFull() throws IOException {
+    pool.charge(2, pool.getCapacity());
+
+    memory.renderReplay(
+        1,
+        () -> {
+          freeBytes = pool.getCapacity() - pool.getUsedAmount();
+          return Responses.createEmpty();
+        });
+
+    assertThat(freeBytes).isEqualTo(ResponseMemory.REPLAY_BYTES - ResponseMemory.REPORT_BYTES);
+    assertThat(pool.getUsedAmount()).isEqualTo(pool.getCapacity());
   }
 
   /** Starts a list for one tenant after another, and reads the catalog at the first refusal. */
