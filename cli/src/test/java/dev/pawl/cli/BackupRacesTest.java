@@ -18,9 +18,11 @@ import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.RestoreItems;
 import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
 import dev.pawl.protocol.PartitionRequest.SkipCounters;
+import dev.pawl.protocol.PartitionRequest.TakeCut;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
@@ -341,10 +343,62 @@ class BackupRacesTest {
     assertThat(catchThrowable(() -> backups.restoreBackup(access, id, null))).isNull();
   }
 
+  @Test
+  @ExpectedFailure(value = "operator5/06", message = "time after the restore")
+  void restoreKeepsTheTimeOfNodesThatReportNone() throws IOException {
+    long aheadMillis = access.getEpochMillis() + Duration.ofHours(1).toMillis();
+    access.callPartitions(new SkipCounters(0, aheadMillis));
+    assertThat(readCallbackMillis()).isGreaterThanOrEqualTo(aheadMillis);
+    String id = backups.createBackup(omitRecordedTime(), false).id();
+    stopCluster();
+    startCluster();
+
+    backups.restoreBackup(access, id, null);
+
+    assertThat(readCallbackMillis())
+        .as("time after the restore")
+        .isGreaterThanOrEqualTo(aheadMillis);
+  }
+
+  /** Returns an access whose cuts have no time, like those of a node before cluster version 3. */
+  private ClusterAccess omitRecordedTime() {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.isDefault()) {
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+          } else if (method.getName().equals("call") && arguments[1] instanceof TakeCut request) {
+            return access
+                .call((int) arguments[0], request)
+                .thenApply(holder -> new CutHolder(holder.nodeId(), holder.unusedEpoch(), 0));
+          }
+          return method.invoke(access, arguments);
+        };
+    Class<?>[] types = {ClusterAccess.class};
+    return (ClusterAccess) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler);
+  }
+
   private long readCallbackMillis() throws IOException {
     deploy("acme/clock/m", "export function onMessage(m, c) { console.log('now'); }");
     send("acme/clock");
     return client.getAdmin().readLogs("acme", "clock").getFirst().timeMillis();
+  }
+
+  @Test
+  void retentionKeepsTheBackupOfARestoreThatHasNoLease() throws Throwable {
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    backups.createBackup(access, false);
+    Executable finishRestore = startPausedRestore(id, SkipCounters.class);
+    List<String> leaseNames =
+        store.listNames("manifests/").stream().filter(name -> name.contains("restore.")).toList();
+    assertThat(leaseNames).hasSize(1);
+    store.deleteObject(leaseNames.getFirst());
+
+    assertThatThrownBy(() -> backups.deleteOldBackups(access, 1))
+        .hasMessageContaining("unfinished");
+
+    finishRestore.execute();
+    assertThat(countInstances("acme/gps/counter")).isOne();
   }
 
   @Test

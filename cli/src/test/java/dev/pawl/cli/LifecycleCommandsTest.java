@@ -116,6 +116,19 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  @ExpectedFailure(value = "D23", message = "state after the import")
+  void importOfAListingKeepsALaterMessage() throws IOException {
+    sendPayloads("truck", "a");
+    String listed = run("instance", "list", module, "--json").assertSuccess().out();
+    sendPayloads("truck", "b");
+    assertThat(getState("truck")).isEqualTo("ab");
+
+    run("instance", "import", module, "--file", writeFile("states.jsonl", listed).toString());
+
+    assertThat(getState("truck")).as("state after the import").isEqualTo("ab");
+  }
+
+  @Test
   @ExpectedFailure(value = "core2/10", message = "state after the put")
   void putWithOnlyAGenerationKeepsALaterMessage() throws IOException {
     sendPayloads("truck", "a");

@@ -9,6 +9,7 @@ import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.Sources;
 import dev.pawl.replication.StateMachine;
+import dev.pawl.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,11 @@ class MemoryBoundsTest {
     final List<byte[]> log;
 
     Follower(PartitionFixture fixture, int partitionId) {
-      log = List.copyOf(fixture.replica.log);
+      this(fixture, partitionId, fixture.replica.log);
+    }
+
+    Follower(PartitionFixture fixture, int partitionId, List<byte[]> leaderLog) {
+      log = List.copyOf(leaderLog);
       partition = fixture.engine.create(partitionId, replica);
       replica.runStoreCallbacks();
     }
@@ -235,16 +240,29 @@ class MemoryBoundsTest {
   @Test
   void theTablesOfStreamsAreChargedUntilTheReplicaCloses() {
     PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
-    for (int streamId = 100; streamId < 200; streamId++) {
-      fixture.catalog.resetModule(streamId);
-      fixture.engine.setDefinitions(fixture.catalog);
-      fixture.send(streamId, "k", "timer 1 60000; emit a");
-    }
-    fixture.runTurns(1);
+    fillStreamTables(fixture);
     assertThat((1 << 30) - memory.getInstanceBytes()).isBetween(100 * 1_500L, 100 * 2_500L);
 
     fixture.partition.close();
     assertThat(memory.getInstanceBytes()).isEqualTo(1 << 30);
+  }
+
+  @Test
+  @ExpectedFailure(value = "D6", message = "free bytes of the follower")
+  void followerWithLessMemoryThanItsLeaderStaysWithinIt() {
+    PartitionFixture leader = createFixture(256 * MIB, 64 * MIB);
+    fillStreamTables(leader);
+    NodeMemory smallMemory =
+        new NodeMemory(
+            new NodeMemory.Capacities(64 << 10, 64 << 10, MARK_BYTES, MIB, 64 * MIB, 1), () -> 0);
+    PartitionFixture small =
+        new PartitionFixture(() -> new EngineConfig(MIB, 64 * MIB, 1, smallMemory));
+    small.engine.setDefinitions(leader.catalog);
+
+    new Follower(small, 2, leader.replica.log).applyUntilDelayed();
+    small.engine.endTurn();
+
+    assertThat(smallMemory.getInstanceBytes()).as("free bytes of the follower").isNotNegative();
   }
 
   @Test
@@ -271,6 +289,15 @@ class MemoryBoundsTest {
           memory = new NodeMemory(capacities, externalBytes::get);
           return new EngineConfig(instanceBytes, queueBytes, 1, memory);
         });
+  }
+
+  private static void fillStreamTables(PartitionFixture fixture) {
+    for (int streamId = 100; streamId < 200; streamId++) {
+      fixture.catalog.resetModule(streamId);
+      fixture.engine.setDefinitions(fixture.catalog);
+      fixture.send(streamId, "k", "timer 1 60000; emit a");
+    }
+    fixture.runTurns(1);
   }
 
   private static OpenSource createOpen(int streamId, int sourceIndex) {

@@ -17,6 +17,7 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Quotas.Kind;
 import dev.pawl.protocol.Quotas.Limit;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -69,6 +70,20 @@ class QuotaDeadlockTest {
     drain(40);
 
     assertThat(getTotal()).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"emit unread", "trap bug"})
+  @ExpectedFailure(value = "D19", message = "send to another stream")
+  void backlogOfOneStreamDoesNotStopTheTenantsOthers(String script) {
+    setQuotas(new Limit(Kind.BACKLOG_BYTES, 1_000));
+    assertThat(fixture.send(LAST_STREAM_ID, "k", "append a")).isEqualTo("APPLIED");
+
+    IntStream.range(0, 200).forEach(_ -> fixture.send(1, "k", script));
+
+    assertThat(fixture.send(LAST_STREAM_ID, "k", "append a"))
+        .as("send to another stream")
+        .isEqualTo("APPLIED");
   }
 
   @Test

@@ -7,9 +7,11 @@ import dev.pawl.engine.log.SplitMix;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
+import dev.pawl.testing.ExpectedFailure;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,13 +28,35 @@ class GuestRandomnessTest {
         (memory (export "memory") 1)
         (func (export "on_message")
           (i64.store (i32.const 0) (call $random_u64))
-          (call $state_resize (i32.const 8))
-          (call $state_write (i32.const 0) (i32.const 0) (i32.const 8))))
+          (i64.store (i32.const 8) (call $random_u64))
+          (call $state_resize (i32.const 16))
+          (call $state_write (i32.const 0) (i32.const 0) (i32.const 16))))
       """;
 
   @Test
   void seedsOfTwoTenantsAreNotFromOneInvertibleSequence() throws Exception {
-    List<Long> positions = new ArrayList<>();
+    List<Long> positions =
+        drawValuesOfTwoTenants().stream()
+            .map(values -> computeSeedPosition(values.get(0)))
+            .toList();
+
+    assertThat(positions).hasSize(2);
+    assertThat(Math.abs(positions.get(1) - positions.get(0))).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  @ExpectedFailure(value = "J29", message = "second value")
+  void firstValueOfACallbackDoesNotRevealItsSecond() throws Exception {
+    LongBuffer values = drawValuesOfTwoTenants().getFirst();
+
+    assertThat(values.get(1))
+        .as("second value")
+        .isNotEqualTo(SplitMix.mix(invertMix(values.get(0)) + SplitMix.INCREMENT));
+  }
+
+  /** Returns the two random values of one callback of each tenant. */
+  private static List<LongBuffer> drawValuesOfTwoTenants() throws Exception {
+    List<LongBuffer> values = new ArrayList<>();
     try (LocalCluster cluster =
             LocalCluster.startTemporary(
                 LocalClusterSpec.ofNodes(1).withSmallFootprint().withPartitionCount(1));
@@ -46,17 +70,18 @@ class GuestRandomnessTest {
             name,
             TenantFixture.STREAM,
             "random",
-            instance -> positions.add(computeSeedPosition(instance.state())));
+            instance ->
+                values.add(
+                    ByteBuffer.wrap(instance.state())
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .asLongBuffer()));
       }
     }
-
-    assertThat(positions).hasSize(2);
-    assertThat(Math.abs(positions.get(1) - positions.get(0))).isGreaterThan(1_000_000);
+    return values;
   }
 
   /** Returns the position of a callback's seed in the SplitMix64 sequence, from its first value. */
-  private static long computeSeedPosition(byte[] state) {
-    long value = ByteBuffer.wrap(state).order(ByteOrder.LITTLE_ENDIAN).getLong();
+  private static long computeSeedPosition(long value) {
     return invertMix(invertMix(value) - SplitMix.INCREMENT) * invertFactor(SplitMix.INCREMENT);
   }
 

@@ -98,7 +98,7 @@ class DiskSpaceTest {
         .isEqualTo(describeEntries(entries));
 
     node.getLog(1).setExtendedRetention(false);
-    node.waitUntil(() -> node.getLog(1).getBaseIndex() > 6000);
+    node.waitUntil(() -> node.getLog(1).getBaseIndex() > 6000 && getWalBytes() < 9 * MIB / 2);
   }
 
   @Test

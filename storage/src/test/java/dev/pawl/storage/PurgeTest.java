@@ -51,6 +51,23 @@ class PurgeTest {
   }
 
   @Test
+  void rowPurgeRemovesDeletedRowsAndKeepsHistory() {
+    putRow(1, "large", "x".repeat(1 << 20));
+    putRow(1, SECRET, SECRET);
+    node.runFor(HISTORY_AGE);
+    appendReleased(1, "kept-entry");
+    WriteBatch batch = new WriteBatch();
+    batch.delete(SECRET.getBytes(UTF_8));
+    batch.requestRowPurge(0);
+    writeDurably(1, batch);
+
+    node.runFor(PURGE_DELAY);
+
+    assertThat(searchFiles()).isEmpty();
+    assertThat(node.getDisk().searchFiles("kept-entry")).hasSize(1);
+  }
+
+  @Test
   void nodeThatWasDownErasesWhenItReturns() {
     appendReleased(1, SECRET);
     putRow(1, SECRET, SECRET);

@@ -85,6 +85,8 @@ class ClusterCommandsTest {
 
     waitForStatus("--accept-data-loss");
     runPawl("cluster proceed-without 1 2 --accept-data-loss --data-dir DIR");
+    // The survivor leads the catalog alone, but changes it only once it has a second voter.
+    runPawl("tenant list --data-dir DIR");
     cluster.wipe(1);
     cluster.start(1);
 
