@@ -3,6 +3,7 @@ package dev.pawl.backup;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedForward;
 import dev.pawl.protocol.BackupItem.SavedForwardMark;
+import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedTotals;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ final class BackupScan {
 
   private final Map<Outbox, Long> appliedSequences = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> tenantIdsByStreamId = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> highestVersionsByModuleId = new ConcurrentHashMap<>();
 
   BackupScan(BackupContext context, Manifest manifest) {
     Repository repository = context.repository();
@@ -57,8 +59,19 @@ final class BackupScan {
           tenantIdsByStreamId.putIfAbsent(item.destinationStreamId(), tenantId);
         }
       }
+      case SavedInstance item -> {
+        int version = Math.max(item.version(), item.attemptedVersion());
+        if (version > getHighestVersion(item.moduleId())) {
+          highestVersionsByModuleId.merge(item.moduleId(), version, Math::max);
+        }
+      }
       default -> {}
     }
+  }
+
+  /** Returns the highest version number that an instance of {@code moduleId} names, or 0. */
+  int getHighestVersion(int moduleId) {
+    return highestVersionsByModuleId.getOrDefault(moduleId, 0);
   }
 
   /** Returns whether the destination's cut has applied a message of {@code partition}'s outbox. */

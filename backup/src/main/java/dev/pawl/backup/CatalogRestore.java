@@ -147,7 +147,7 @@ final class CatalogRestore {
     List<StreamDefinition> streams =
         catalog.streams().stream().filter(stream -> tenantNames.contains(stream.tenant())).toList();
     restoreBinaries(streams);
-    restoreStreams(streams);
+    restoreStreams(streams, scan);
     // Every id of the restore has an origin, so the cluster's own hash key is never used.
     return new ItemTranslator(
         scan,
@@ -247,14 +247,14 @@ final class CatalogRestore {
     }
   }
 
-  private void restoreStreams(List<StreamDefinition> streams) {
+  private void restoreStreams(List<StreamDefinition> streams, BackupScan scan) {
     Set<String> seenHashes = new HashSet<>();
     ToIntFunction<StreamDefinition> measureCost =
         stream ->
             RecordCodec.encode(StreamDefinition.class, stream).length
                 + (seenHashes.addAll(stream.listBinaryHashes()) ? NEW_CODE_COST_BYTES : 0);
     for (List<StreamDefinition> part : splitList(streams, measureCost)) {
-      List<StreamDefinition> moved = part.stream().map(this::moveStream).toList();
+      List<StreamDefinition> moved = part.stream().map(stream -> moveStream(stream, scan)).toList();
       Iterator<Integer> moduleIds = restoreObjects(List.of(), moved, List.of()).ids().iterator();
       part.forEach(
           stream ->
@@ -265,14 +265,16 @@ final class CatalogRestore {
   }
 
   /** A stream whose outputs only a cluster-wide subscription retained may need one of its own. */
-  private StreamDefinition moveStream(StreamDefinition stream) {
+  private StreamDefinition moveStream(StreamDefinition stream, BackupScan scan) {
     return new StreamDefinition(
         requireNonNull(ids.streamIds().get(stream.id())),
         requireNonNull(ids.tenantIds().get(stream.tenantId())),
         stream.tenant(),
         stream.name(),
         false,
-        stream.modules(),
+        stream.modules().stream()
+            .map(module -> VersionGaps.skipLostVersions(module, scan.getHighestVersion(module.id())))
+            .toList(),
         lacksClusterSubscription && stream.subscriptions().isEmpty()
             ? List.of(new Subscription(0, Subscription.DEFAULT_NAME))
             : stream.subscriptions());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.function.UnaryOperator;
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.ObjectStore;
@@ -178,6 +179,21 @@ class BackupRacesTest {
     run("tenant", "remove", "acme");
     backups.restoreBackup(access, id, null);
     assertThat(countInstances("acme/gps/counter")).isZero();
+  }
+
+  @Test
+  void deployAfterARestoreDoesNotReuseTheNumberOfALostVersion() throws IOException {
+    CatalogBackup catalogAfterLoss = exportCatalog();
+    setConfigs(0, 1);
+    send("acme/gps");
+    String id =
+        backups.createBackup(mapReplies(CatalogBackup.class, _ -> catalogAfterLoss), false).id();
+    run("tenant", "remove", "acme");
+    backups.restoreBackup(access, id, null);
+
+    deploy("acme/gps/counter", COUNTER + " export function onUpgrade(p, c) {}");
+
+    assertThat(exportCatalog().streams().getFirst().modules().getFirst().findVersion(2)).isEmpty();
   }
 
   @Test
@@ -663,6 +679,22 @@ class BackupRacesTest {
           return isCutTaken.get() && request instanceof ExportCatalog;
         },
         action);
+  }
+
+  /** Returns an access whose replies of {@code type} pass through {@code mapper}. */
+  private <R> ClusterAccess mapReplies(Class<R> type, UnaryOperator<R> mapper) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.isDefault()) {
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+          }
+          Object result = method.invoke(access, arguments);
+          return result instanceof CompletableFuture<?> call
+              ? call.thenApply(it -> type.isInstance(it) ? mapper.apply(type.cast(it)) : it)
+              : result;
+        };
+    Class<?>[] types = {ClusterAccess.class};
+    return (ClusterAccess) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler);
   }
 
   /** Runs {@code action} before the first call of {@code target} that has a matching argument. */

@@ -8,6 +8,11 @@ import dev.pawl.engine.state.VersionLayouts;
 import dev.pawl.engine.state.VersionLayouts.VersionLayout;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.Rollout;
+import dev.pawl.protocol.StreamDefinition;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntBinaryOperator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -56,6 +61,35 @@ final class LostVersions {
         .map(Version::number)
         .max(Comparator.comparingInt(number -> number <= targetVersion ? number : 0))
         .orElse(version);
+  }
+
+  /** Returns a thread-safe snapshot of {@link #resolveVersion}, by module id and version. */
+  static IntBinaryOperator createResolver(PartitionState state, StreamDirectory directory) {
+    record ModuleVersion(int moduleId, int version) {}
+    // Older definitions also lack versions that are not lost.
+    if (directory.getRevision() < Math.max(state.getRevision(), 0)) {
+      return (_, version) -> version;
+    }
+    Map<ModuleVersion, Integer> resolvedVersions = new HashMap<>();
+    for (var stored : state.getStreams().list()) {
+      StreamDefinition stream = directory.getDefinitions().findStream(stored.getId());
+      if (stream == null) {
+        continue;
+      }
+      for (ModuleDefinition module : stream.modules()) {
+        Rollout running = module.findRunningRollout();
+        int targetVersion =
+            running == null ? module.getCurrentVersion().number() : running.previousVersion();
+        for (VersionCounts.Count count : state.getVersionCounts().listCounts(module.id())) {
+          int resolved = resolveVersion(state, module, count.getVersion(), targetVersion);
+          if (resolved != count.getVersion()) {
+            resolvedVersions.put(new ModuleVersion(module.id(), count.getVersion()), resolved);
+          }
+        }
+      }
+    }
+    return (moduleId, version) ->
+        resolvedVersions.getOrDefault(new ModuleVersion(moduleId, version), version);
   }
 
   /** Release 0.1.0 gave some binaries two layouts, so a known layout must match by number too. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntBinaryOperator;
 
 /**
  * Turns the rows of one flush into {@link BackupItem}s, marks first. It is created when the flush
@@ -37,8 +38,11 @@ public final class BackupReader {
   private final Map<Integer, Released> releasedByStreamId = new HashMap<>();
 
   private final ErasureFilter erasures;
+  private final IntBinaryOperator resolveVersion;
 
-  public BackupReader(PartitionState state) {
+  /** {@code resolveVersion} maps a module's id and an instance's version to the one to save. */
+  public BackupReader(PartitionState state, IntBinaryOperator resolveVersion) {
+    this.resolveVersion = resolveVersion;
     erasures = state.getErasures().getFilter();
     for (StreamState stream : state.getStreams().list()) {
       stream.moduleIds.forEach(moduleId -> streamIdsByModuleId.put(moduleId, stream.getId()));
@@ -105,17 +109,22 @@ public final class BackupReader {
     int streamId = requireNonNull(streamIdsByModuleId.get(moduleId));
     byte[] key = Instances.viewKey(instance, new Slice()).toByteArray();
     byte[] state = Instances.viewState(instance, new Slice()).toByteArray();
+    if (SequenceRows.isOwnerId(moduleId)) {
+      items.add(new SavedSequences(streamId, key, state));
+      return instance.length;
+    }
+    int version = Instances.getModuleVersion(instance);
+    int attemptedVersion = Instances.getAttemptedVersion(instance);
+    int savedVersion = resolveVersion.applyAsInt(moduleId, version);
     items.add(
-        SequenceRows.isOwnerId(moduleId)
-            ? new SavedSequences(streamId, key, state)
-            : new SavedInstance(
-                streamId,
-                moduleId,
-                key,
-                Instances.getModuleVersion(instance),
-                Instances.getAttemptedVersion(instance),
-                state,
-                Instances.viewTimers(instance, new Slice()).toByteArray()));
+        new SavedInstance(
+            streamId,
+            moduleId,
+            key,
+            savedVersion,
+            attemptedVersion == version ? savedVersion : attemptedVersion,
+            state,
+            Instances.viewTimers(instance, new Slice()).toByteArray()));
     return instance.length;
   }
 
