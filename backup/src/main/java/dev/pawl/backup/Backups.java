@@ -3,6 +3,7 @@ package dev.pawl.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
@@ -99,7 +100,7 @@ public final class Backups {
   /** A new cluster's scheduled backup must not become the latest before the restore has run. */
   private static void requireRestored(CatalogBackup previous, ClusterAccess cluster) {
     CatalogBackup current = cluster.callCatalog(new ExportCatalog());
-    if (current.partitioner().hashKey0() == previous.partitioner().hashKey0()) {
+    if (current.isOfSameCluster(previous)) {
       return;
     }
     Set<String> names =
@@ -209,8 +210,7 @@ public final class Backups {
     String leaseName = leases.acquireLease(id, scope, cluster.getEpochMillis());
     try {
       Manifest manifest = repository.readManifest(id);
-      long minTimeMillis =
-          resetsTime ? 0 : computeMinTimeMillis(manifest, target, cluster.getEpochMillis());
+      long minTimeMillis = resetsTime ? 0 : awaitMinTimeMillis(manifest, target, cluster);
       int tenantCount = restoreTenants(cluster, id, manifest, tenant, minTimeMillis);
       leases.releaseLeases(scope);
       return tenantCount;
@@ -222,20 +222,32 @@ public final class Backups {
     }
   }
 
-  /** All tenants of a partition share its time, and a skip would fire the others' timers early. */
-  private static long computeMinTimeMillis(
-      Manifest manifest, CatalogBackup target, long nowMillis) {
-    if (target.partitioner().hashKey0() == manifest.catalog().partitioner().hashKey0()) {
+  /**
+   * Returns the time to which the partitions skip. All tenants of a partition share its time, and a
+   * skip would fire the others' timers early, so beside them this waits for the backup's time.
+   */
+  private static long awaitMinTimeMillis(
+      Manifest manifest, CatalogBackup target, ClusterAccess cluster) {
+    if (target.isOfSameCluster(manifest.catalog())) {
       return 0;
     } else if (target.tenants().isEmpty()) {
       return manifest.recordedMillis();
-    } else if (manifest.recordedMillis() - nowMillis > MAX_CLOCK_SKEW.toMillis()) {
+    }
+    long clusterMillis =
+        cluster.callPartitions(new GetHistoryEpoch()).stream()
+            .mapToLong(it -> it.timeMillis() == 0 ? cluster.getEpochMillis() : it.timeMillis())
+            .min()
+            .orElseThrow();
+    Duration lead = Duration.ofMillis(manifest.recordedMillis() - clusterMillis);
+    if (lead.compareTo(MAX_CLOCK_SKEW) > 0) {
       throw new PawlException(
           ErrorCode.CONFIRMATION_REQUIRED,
-          "the backup's instances have seen the time %s, which is ahead of this machine's; restore into a cluster with no tenant, wait until then, or let their time go back with --reset-time"
+          "the backup's instances have seen the time %s, which is ahead of this cluster's; restore into a cluster with no tenant, wait until then, or let their time go back with --reset-time"
               .formatted(Instant.ofEpochMilli(manifest.recordedMillis())));
+    } else if (lead.isPositive()) {
+      waitFor(cluster, lead);
     }
-    return 0;
+    return manifest.recordedMillis();
   }
 
   private int restoreTenants(

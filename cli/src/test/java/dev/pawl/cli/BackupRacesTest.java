@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
+import dev.pawl.protocol.PartitionRequest.CutHolder;
 import java.util.function.UnaryOperator;
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
@@ -346,7 +348,6 @@ class BackupRacesTest {
   }
 
   @Test
-  @ExpectedFailure(value = "engine6/01", message = "--reset-time")
   void restoreAcceptsATimeThatTheClusterHasReached() throws IOException {
     var skip = new SkipCounters(0, access.getEpochMillis() + Duration.ofHours(1).toMillis());
     access.callPartitions(skip);
@@ -360,12 +361,31 @@ class BackupRacesTest {
   }
 
   @Test
+  void restoreBesideOtherTenantsKeepsATimeThatIsSlightlyAhead() throws IOException {
+    long aheadMillis = access.getEpochMillis() + Duration.ofHours(1).toMillis();
+    UnaryOperator<CutHolder> setTime =
+        holder -> new CutHolder(holder.nodeId(), holder.unusedEpoch(), aheadMillis);
+    String id = backups.createBackup(mapReplies(CutHolder.class, setTime), false).id();
+    stopCluster();
+    startCluster();
+    run("tenant", "create", "other");
+    access.callPartitions(new SkipCounters(0, aheadMillis - 4_000));
+
+    backups.restoreBackup(access, id, null);
+
+    assertThat(access.callPartitions(new GetHistoryEpoch()).getFirst().timeMillis())
+        .isGreaterThanOrEqualTo(aheadMillis);
+  }
+
+  @Test
   @ExpectedFailure(value = "operator5/06", message = "time after the restore")
   void restoreKeepsTheTimeOfNodesThatReportNone() throws IOException {
     long aheadMillis = access.getEpochMillis() + Duration.ofHours(1).toMillis();
     access.callPartitions(new SkipCounters(0, aheadMillis));
     assertThat(readCallbackMillis()).isGreaterThanOrEqualTo(aheadMillis);
-    String id = backups.createBackup(omitRecordedTime(), false).id();
+    UnaryOperator<CutHolder> omitTime =
+        holder -> new CutHolder(holder.nodeId(), holder.unusedEpoch(), 0);
+    String id = backups.createBackup(mapReplies(CutHolder.class, omitTime), false).id();
     stopCluster();
     startCluster();
 
@@ -374,23 +394,6 @@ class BackupRacesTest {
     assertThat(readCallbackMillis())
         .as("time after the restore")
         .isGreaterThanOrEqualTo(aheadMillis);
-  }
-
-  /** Returns an access whose cuts have no time, like those of a node before cluster version 3. */
-  private ClusterAccess omitRecordedTime() {
-    InvocationHandler handler =
-        (proxy, method, arguments) -> {
-          if (method.isDefault()) {
-            return InvocationHandler.invokeDefault(proxy, method, arguments);
-          } else if (method.getName().equals("call") && arguments[1] instanceof TakeCut request) {
-            return access
-                .call((int) arguments[0], request)
-                .thenApply(holder -> new CutHolder(holder.nodeId(), holder.unusedEpoch(), 0));
-          }
-          return method.invoke(access, arguments);
-        };
-    Class<?>[] types = {ClusterAccess.class};
-    return (ClusterAccess) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler);
   }
 
   private long readCallbackMillis() throws IOException {

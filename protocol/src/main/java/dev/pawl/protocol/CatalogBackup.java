@@ -29,6 +29,11 @@ public record CatalogBackup(
         clusterVersion);
   }
 
+  /** Each cluster chooses a random hash key when it is formed. */
+  public boolean isOfSameCluster(CatalogBackup other) {
+    return partitioner.hashKey0() == other.partitioner.hashKey0();
+  }
+
   /** {@code pinnedKinds} are the quotas that follow no default. */
   public record SavedTenant(int id, String name, Quotas quotas, List<Quotas.Kind> pinnedKinds) {}
 

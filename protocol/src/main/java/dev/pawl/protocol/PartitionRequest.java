@@ -93,8 +93,13 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   @Operation(roles = SEND, effect = NONE)
   record GetHistoryEpoch() implements PartitionRequest<HistoryEpoch> {}
 
-  /** {@code epoch} rises with each override or restore, which may lose acknowledged messages. */
-  record HistoryEpoch(long epoch) {}
+  /**
+   * A partition's history epoch and time.
+   *
+   * @param epoch rises with each override or restore, which may lose acknowledged messages
+   * @param timeMillis the time that a callback would get, or 0 from build b222fc28
+   */
+  record HistoryEpoch(long epoch, long timeMillis) {}
 
   /**
    * Binds an idempotency key to the digest of one batch, for as long as an ephemeral source is

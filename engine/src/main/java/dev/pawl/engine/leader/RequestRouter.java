@@ -142,7 +142,7 @@ final class RequestRouter {
         }
         sources.openMarks(call, request);
       }
-      case GetHistoryEpoch _ -> call.replyAfterCommit(new HistoryEpoch(sources.getHistoryEpoch()));
+      case GetHistoryEpoch _ -> call.replyAfterCommit(new HistoryEpoch(sources.getHistoryEpoch(), leader.log().readTimeMillis()));
       case ListSources request ->
           sources.listSources(call, authorize(call, request.streamId()), request.afterId());
       case DeleteSource request ->
