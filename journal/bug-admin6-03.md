@@ -3,5 +3,7 @@
 - **Found by:** An independent, model-run test of the fixes to backups and administration.
 - **How it showed:** A restore at cluster version 3 revived a token that had been revoked at version 2.
 - **Cause:** b222fc28 keeps no trace of a revocation, and cannot read the row that does.
-- **State:** Open. Not tried: record a tenant's live tokens at its removal, and restore only those in that cluster.
-- **Test:** `CommandsTest.revocationBeforeClusterVersion3IsRemembered`, expected to fail.
+- **Fix:** From cluster version 3, a tenant's removal records its valid tokens. A restore of this cluster's backup from before that version omits the tenant's other tokens, and all cluster-wide ones, since the cluster still has the valid ones.
+- **Cost:** The catalog keeps the names and token ids of the last 4,000 removed tenants. If a tenant was removed before cluster version 3 and a namesake after it, the first one's tokens are omitted.
+- **No fix is possible** if the removal precedes cluster version 3 too. That catalog must stay readable by b222fc28, and is the same whether the token was revoked or removed with its tenant. Omitting both kinds would lock out every client of a restored tenant. A token of another cluster's backup is in the same position.
+- **Test:** `CommandsTest.revocationBeforeClusterVersion3IsRemembered`, which now removes the tenant as every restore needs. `revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3` is expected to fail.

@@ -64,6 +64,9 @@ final class CatalogRestore {
   /** Whether to restore default quotas, and cluster-wide subscriptions and tokens. */
   private boolean includesSettings;
 
+  /** See {@link RestoreObjects#mayLackRevocations}. */
+  private boolean mayLackRevocations;
+
   private boolean lacksClusterSubscription;
   private boolean canDiscard;
   private boolean isRefused;
@@ -103,6 +106,9 @@ final class CatalogRestore {
       }
     }
     clusterDefaults = current.defaultQuotas();
+    mayLackRevocations =
+        current.isOfSameCluster(catalog)
+            && catalog.clusterVersion() < ClusterFeature.REMEMBERED_REVOCATIONS.getVersion();
     includesSettings = isWholeBackup && current.tenants().isEmpty();
     lacksClusterSubscription =
         !includesSettings
@@ -163,9 +169,10 @@ final class CatalogRestore {
   }
 
   void releaseTenants() {
+    // The cluster of the backup still has each cluster-wide token that it has not revoked.
+    List<SavedToken> tokens = mayLackRevocations ? List.of() : listTokens(Objects::isNull);
     ClusterSettings settings =
-        new ClusterSettings(
-            catalog.defaultQuotas(), catalog.clusterSubscriptions(), listTokens(Objects::isNull));
+        new ClusterSettings(catalog.defaultQuotas(), catalog.clusterSubscriptions(), tokens);
     cluster.callCatalog(new FinishRestore(firstTenantId, includesSettings ? settings : null));
   }
 
@@ -283,7 +290,7 @@ final class CatalogRestore {
   private ModuleIds restoreObjects(
       List<byte[]> binaries, List<StreamDefinition> streams, List<SavedToken> tokens) {
     try {
-      return cluster.callCatalog(new RestoreObjects(firstTenantId, binaries, streams, tokens));
+      return cluster.callCatalog(new RestoreObjects(firstTenantId, binaries, streams, tokens, mayLackRevocations));
     } catch (PawlException e) {
       if (e.getCode() == ErrorCode.QUOTA_EXCEEDED) {
         // Its modules would keep other tenants from deploying.

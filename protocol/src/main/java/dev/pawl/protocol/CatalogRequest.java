@@ -369,14 +369,28 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /** The tenants have consecutive ids. The first identifies the restore in later requests. */
   record RestoreIds(int firstTenantId, List<Integer> firstStreamIds) {}
 
-  /** Adds to the tenants of a restore. A stream has a reserved id, and follows its binaries. */
+  /**
+   * Adds to the tenants of a restore. A stream has a reserved id, and follows its binaries.
+   *
+   * @param mayLackRevocations whether the backup is of this cluster from before cluster version 3,
+   *     when a revocation left no trace
+   */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
   record RestoreObjects(
       int firstTenantId,
       List<byte[]> binaries,
       List<StreamDefinition> streams,
-      List<CatalogBackup.SavedToken> tokens)
-      implements CatalogRequest<ModuleIds> {}
+      List<CatalogBackup.SavedToken> tokens,
+      boolean mayLackRevocations)
+      implements CatalogRequest<ModuleIds> {
+    public RestoreObjects(
+        int firstTenantId,
+        List<byte[]> binaries,
+        List<StreamDefinition> streams,
+        List<CatalogBackup.SavedToken> tokens) {
+      this(firstTenantId, binaries, streams, tokens, false);
+    }
+  }
 
   record ModuleIds(List<Integer> ids) {}
 

@@ -60,7 +60,7 @@ public sealed interface Row
       case BinaryRow binary -> new BinaryRow(binary.sha256(), Bytes.EMPTY);
       case ChangeRow change ->
           new ChangeRow(change.version(), change.nonce(), Bytes.EMPTY, null, 0, 0, 0);
-      case RevocationsRow revocations -> new RevocationsRow(revocations.tenant(), 0, "");
+      case RevocationsRow revocations -> new RevocationsRow(revocations.tenant(), 0, "", null);
       default -> this;
     };
   }
@@ -222,10 +222,14 @@ public sealed interface Row
    * The revoked tokens of every tenant that has had one name.
    *
    * @param tenant empty for the tokens of the whole cluster
-   * @param version the transaction of the last revocation
+   * @param version the transaction of the last revocation or removal
    * @param tokenIds newest first, and separated by commas, which takes less memory than a list
+   * @param removedTokenIds likewise, those that were valid when such a tenant was removed, or null
+   *     if none was removed since cluster version 3
    */
-  record RevocationsRow(String tenant, long version, String tokenIds) implements Row {}
+  record RevocationsRow(
+      String tenant, long version, String tokenIds, @Nullable String removedTokenIds)
+      implements Row {}
 
   /** A module's binary or configuration, shared by every version that has them. */
   record BinaryRow(String sha256, byte[] wasm) implements Row {}

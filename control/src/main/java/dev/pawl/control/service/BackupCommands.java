@@ -149,7 +149,7 @@ final class BackupCommands {
         transaction.put(new BinaryRow(sha256, binary));
       }
     }
-    request.tokens().forEach(this::restoreToken);
+    request.tokens().forEach(token -> restoreToken(token, request.mayLackRevocations()));
     List<Integer> moduleIds = new ArrayList<>();
     for (StreamDefinition stream : request.streams()) {
       restoreStream(stream).definition().modules().forEach(module -> moduleIds.add(module.id()));
@@ -157,11 +157,11 @@ final class BackupCommands {
     return new ModuleIds(moduleIds);
   }
 
-  private void restoreToken(SavedToken saved) {
+  private void restoreToken(SavedToken saved, boolean mayLackRevocations) {
     String tenant = saved.token().tenant();
     int tenantId = tenant == null ? Principal.ALL_TENANTS : getRestoringTenant(tenant).id();
     if (transaction.getCatalog().findToken(saved.token().id()) == null
-        && !Revocations.containsToken(catalog, saved.token())) {
+        && !Revocations.isRevoked(catalog, saved.token(), mayLackRevocations)) {
       transaction.put(new TokenRow(saved.token(), tenantId, saved.secretSha256()));
     }
   }
@@ -232,7 +232,7 @@ final class BackupCommands {
   private void restoreSettings(ClusterSettings settings) {
     new TenantCommands(transaction, Principal.OPERATOR)
         .setDefaultQuotas(settings.defaultQuotas().toLimits());
-    settings.tokens().forEach(this::restoreToken);
+    settings.tokens().forEach(token -> restoreToken(token, /* mayLackRevocations= */ false));
     for (SavedSubscription saved : settings.subscriptions()) {
       SubscriptionRow existing = catalog.findSubscriptionRow(saved.name());
       if (existing == null || saved.replacesDefault()) {

@@ -1,5 +1,8 @@
 package dev.pawl.control.service;
 
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.RevocationsRow;
 import dev.pawl.control.catalog.Row.TokenRow;
@@ -13,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Remembers revoked tokens by the name of their tenant, so that a restore does not revive one. */
 final class Revocations {
-  /** A row has at most 17 KB. */
+  /** A list has at most 17 KB. */
   private static final int MAX_TOKENS_PER_TENANT = 1_000;
 
   private static final int MAX_REMOVED_TENANT_COUNT = 4_000;
@@ -22,30 +25,56 @@ final class Revocations {
   private Revocations() {}
 
   static void addToken(Transaction transaction, TokenRow revoked) {
-    Catalog catalog = transaction.getCatalog();
-    if (!catalog.isEnabled(ClusterFeature.REMEMBERED_REVOCATIONS)) {
-      return;
+    RevocationsRow row = findRowToUpdate(transaction, getScope(revoked.token()));
+    if (row != null) {
+      String tokenIds = prependIds(List.of(revoked), row.tokenIds());
+      transaction.put(
+          new RevocationsRow(
+              row.tenant(), transaction.getVersion(), tokenIds, row.removedTokenIds()));
     }
-    List<String> earlierIds = listRevokedIds(catalog, revoked.token());
-    if (earlierIds.isEmpty()) {
-      limitRemovedTenants(transaction);
-    }
-    List<String> ids =
-        Stream.concat(Stream.of(revoked.token().id()), earlierIds.stream())
-            .limit(MAX_TOKENS_PER_TENANT)
-            .toList();
-    transaction.put(
-        new RevocationsRow(
-            getScope(revoked.token()), transaction.getVersion(), String.join(SEPARATOR, ids)));
   }
 
-  static boolean containsToken(Catalog catalog, Token token) {
-    return listRevokedIds(catalog, token).contains(token.id());
+  /** Records a removed tenant's {@code tokens}, which shows that its others had been revoked. */
+  static void addRemovedTenant(Transaction transaction, String tenant, List<TokenRow> tokens) {
+    RevocationsRow row = findRowToUpdate(transaction, tenant);
+    if (row != null) {
+      String removedIds = prependIds(tokens, Objects.requireNonNullElse(row.removedTokenIds(), ""));
+      transaction.put(
+          new RevocationsRow(tenant, transaction.getVersion(), row.tokenIds(), removedIds));
+    }
   }
 
-  private static List<String> listRevokedIds(Catalog catalog, Token token) {
+  /** See {@link RestoreObjects#mayLackRevocations}. */
+  static boolean isRevoked(Catalog catalog, Token token, boolean mayLackRevocations) {
     RevocationsRow row = catalog.findRevocations(getScope(token));
-    return row == null ? List.of() : List.of(row.tokenIds().split(SEPARATOR, -1));
+    if (row == null) {
+      return false;
+    }
+    String removedIds = mayLackRevocations ? row.removedTokenIds() : null;
+    return splitIds(row.tokenIds()).anyMatch(token.id()::equals)
+        || (removedIds != null && splitIds(removedIds).noneMatch(token.id()::equals));
+  }
+
+  /** Returns the row of {@code scope}, which may be new, or null before cluster version 3. */
+  private static @Nullable RevocationsRow findRowToUpdate(Transaction transaction, String scope) {
+    Catalog catalog = transaction.getCatalog();
+    RevocationsRow row = catalog.findRevocations(scope);
+    if (row != null || !catalog.isEnabled(ClusterFeature.REMEMBERED_REVOCATIONS)) {
+      return row;
+    }
+    limitRemovedTenants(transaction);
+    return new RevocationsRow(scope, 0, "", null);
+  }
+
+  private static String prependIds(List<TokenRow> tokens, String earlierIds) {
+    return Stream.concat(tokens.stream().map(row -> row.token().id()), splitIds(earlierIds))
+        .distinct()
+        .limit(MAX_TOKENS_PER_TENANT)
+        .collect(Collectors.joining(SEPARATOR));
+  }
+
+  private static Stream<String> splitIds(String ids) {
+    return ids.isEmpty() ? Stream.empty() : Stream.of(ids.split(SEPARATOR, -1));
   }
 
   private static void limitRemovedTenants(Transaction transaction) {

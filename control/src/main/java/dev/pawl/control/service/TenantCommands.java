@@ -53,10 +53,13 @@ final class TenantCommands {
   Done removeTenant(String name) {
     TenantRow tenant = Checks.getAnyTenant(catalog, principal, name);
     catalog.getStreams(tenant).forEach(transaction::delete);
-    getTokens(tenant.id()).forEach(transaction::delete);
+    List<TokenRow> tokens = getTokens(tenant.id());
+    tokens.forEach(transaction::delete);
     transaction.delete(tenant);
     if (catalog.getRestores().isRestoringTenant(tenant.id())) {
       UnfinishedRestore.removeUnreferencedBinaries(transaction);
+    } else {
+      Revocations.addRemovedTenant(transaction, name, tokens);
     }
     return new Done();
   }

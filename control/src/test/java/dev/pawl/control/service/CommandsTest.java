@@ -3,6 +3,7 @@ package dev.pawl.control.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Transaction;
@@ -61,18 +62,39 @@ class CommandsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "admin6/03", message = "the revocation is remembered")
   void revocationBeforeClusterVersion3IsRemembered() {
-    setClusterVersion(2);
-    var request = new CreateToken("acme", Principal.Role.SEND, SECRET);
-    var token = commit(it -> new TenantCommands(it, OPERATOR).createToken(request, null, 0));
-    commit(it -> new TenantCommands(it, OPERATOR).revokeToken(token.id()));
+    checkRevocationAtClusterVersion2(3);
+  }
 
+  @Test
+  @ExpectedFailure(value = "admin6/03", message = "the revocation is remembered")
+  void revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3() {
+    checkRevocationAtClusterVersion2(2);
+  }
+
+  private void checkRevocationAtClusterVersion2(int removalVersion) {
+    setClusterVersion(2);
+    Token revoked = createToken(SECRET);
+    Token kept = createToken(TokenSecrets.generateSecret(new SplittableRandom(2)));
+    commit(it -> new TenantCommands(it, OPERATOR).revokeToken(revoked.id()));
+    setClusterVersion(removalVersion);
+    commit(it -> new TenantCommands(it, OPERATOR).removeTenant("acme"));
     setClusterVersion(3);
 
-    assertThat(Revocations.containsToken(catalog, token))
+    assertThat(Revocations.isRevoked(catalog, revoked, true))
         .as("the revocation is remembered")
         .isTrue();
+    createTenant("acme");
+    commit(it -> new TenantCommands(it, OPERATOR).removeTenant("acme"));
+    assertThat(Revocations.isRevoked(catalog, kept, true)).isFalse();
+    assertThat(Revocations.isRevoked(catalog, revoked, false))
+        .as("a token that this cluster may never have had")
+        .isFalse();
+  }
+
+  private Token createToken(String secret) {
+    var request = new CreateToken("acme", Principal.Role.SEND, secret);
+    return commit(it -> new TenantCommands(it, OPERATOR).createToken(request, null, 0));
   }
 
   @Test
