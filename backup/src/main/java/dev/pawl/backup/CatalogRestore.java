@@ -280,7 +280,8 @@ final class CatalogRestore {
         stream.name(),
         false,
         stream.modules().stream()
-            .map(module -> VersionGaps.skipLostVersions(module, scan.getHighestVersion(module.id())))
+            .map(
+                module -> VersionGaps.skipLostVersions(module, scan.getHighestVersion(module.id())))
             .toList(),
         lacksClusterSubscription && stream.subscriptions().isEmpty()
             ? List.of(new Subscription(0, Subscription.DEFAULT_NAME))
@@ -290,7 +291,8 @@ final class CatalogRestore {
   private ModuleIds restoreObjects(
       List<byte[]> binaries, List<StreamDefinition> streams, List<SavedToken> tokens) {
     try {
-      return cluster.callCatalog(new RestoreObjects(firstTenantId, binaries, streams, tokens, mayLackRevocations));
+      return cluster.callCatalog(
+          new RestoreObjects(firstTenantId, binaries, streams, tokens, mayLackRevocations));
     } catch (PawlException e) {
       if (e.getCode() == ErrorCode.QUOTA_EXCEEDED) {
         // Its modules would keep other tenants from deploying.

@@ -36,6 +36,10 @@ final class VersionGaps {
         ? result
         : result.withRollout(
             new Rollout(
-                copy.number(), running.previousVersion(), running.percent(), running.state(), null));
+                copy.number(),
+                running.previousVersion(),
+                running.percent(),
+                running.state(),
+                null));
   }
 }

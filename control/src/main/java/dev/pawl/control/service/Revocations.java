@@ -1,18 +1,18 @@
 package dev.pawl.control.service;
 
-import dev.pawl.protocol.CatalogRequest.RestoreObjects;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.RevocationsRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ClusterFeature;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers revoked tokens by the name of their tenant, so that a restore does not revive one. */
 final class Revocations {

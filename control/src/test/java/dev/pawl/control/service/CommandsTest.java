@@ -3,7 +3,6 @@ package dev.pawl.control.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Transaction;
@@ -19,6 +18,7 @@ import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;

@@ -10,13 +10,13 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.IntBinaryOperator;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a version for the instances of one that an accepted loss has removed from the catalog. */

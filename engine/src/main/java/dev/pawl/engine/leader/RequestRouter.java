@@ -142,7 +142,9 @@ final class RequestRouter {
         }
         sources.openMarks(call, request);
       }
-      case GetHistoryEpoch _ -> call.replyAfterCommit(new HistoryEpoch(sources.getHistoryEpoch(), leader.log().readTimeMillis()));
+      case GetHistoryEpoch _ ->
+          call.replyAfterCommit(
+              new HistoryEpoch(sources.getHistoryEpoch(), leader.log().readTimeMillis()));
       case ListSources request ->
           sources.listSources(call, authorize(call, request.streamId()), request.afterId());
       case DeleteSource request ->
