@@ -6,11 +6,21 @@ import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.pawl.testing.ExpectedFailure;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
+
 
 /** Checks what happens around a callback that takes many slices. */
 class SuspensionTest {
   private static final String BURN = "; burn 1900000";
+
+  /** This stream and each later one has a tenant of its own. */
+  private static final int FIRST_STREAM_ID = 200;
 
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
 
@@ -28,6 +38,67 @@ class SuspensionTest {
     assertThat(fixture.getState("k")).isEqualTo("ab");
     assertThat(fixture.call(new PartitionRequest.ReadLogs(1)).lines()).hasSize(1);
     assertThat(fixture.call(new PartitionRequest.ReplayInstance(1, "m", "k")).isMatch()).isTrue();
+  }
+
+  @Test
+  void shortCallbackRunsWhileAllSuspensionSlotsAreTaken() {
+    List<Long> longRequestIds = submitLongMessages(20);
+    long other = fixture.submit(1, "k", "append c");
+    fixture.runTurns(3);
+
+    assertThat(fixture.getOutcome(other)).isEqualTo("APPLIED");
+    assertThat(longRequestIds).extracting(fixture::getOutcome).containsOnly("PENDING");
+    longRequestIds.forEach(fixture::await);
+    assertThat(longRequestIds).extracting(fixture::getOutcome).containsOnly("APPLIED");
+    assertThat(IntStream.range(FIRST_STREAM_ID, FIRST_STREAM_ID + 20))
+        .extracting(id -> fixture.call(new PartitionRequest.GetInstance(id, "m", "k")).state())
+        .containsOnly(new byte[] {'a'});
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "conversion", "replay", "rebuild"})
+  void longCallbackThatFindsNoSlotRunsAgainAndAppliesOnce(String kind) {
+    ModuleFixture module = new ModuleFixture(fixture);
+    module.deployBinary("log first", false);
+    fixture.send(1, "k", "append a" + BURN);
+    if (kind.equals("conversion")) {
+      module.deployBinary("append b" + BURN, true);
+    } else if (!kind.equals("message")) {
+      fixture.send(1, "k", "append b" + BURN);
+    }
+    fixture.advanceMillis(11_000); // The tenant no longer counts as long-running.
+    submitLongMessages(4);
+
+    switch (kind) {
+      case "message" -> assertThat(fixture.send(1, "k", "append b" + BURN)).isEqualTo("APPLIED");
+      case "replay" ->
+          assertThat(fixture.call(new PartitionRequest.ReplayInstance(1, "m", "k")))
+              .extracting(Replay::isMatch, Replay::stepCount)
+              .containsExactly(true, 2L);
+      case "rebuild" -> assertThat(module.rebuildInstance("k")).isInstanceOf(Rebuilt.class);
+      default -> {}
+    }
+
+    assertThat(fixture.getState("k")).isEqualTo("ab");
+  }
+
+  @Test
+  @ExpectedFailure(value = "D18", message = "a callback of two slices")
+  void callbackOfTwoSlicesRunsWhileAllSuspensionSlotsAreTaken() {
+    submitLongMessages(20);
+    long other = fixture.submit(1, "k", "append c; burn 200000");
+    fixture.runTurns(10);
+
+    assertThat(fixture.getOutcome(other)).as("a callback of two slices").isEqualTo("APPLIED");
+  }
+
+  private List<Long> submitLongMessages(int tenantCount) {
+    int endStreamId = FIRST_STREAM_ID + tenantCount;
+    fixture.changeCatalog(
+        catalog -> IntStream.range(FIRST_STREAM_ID, endStreamId).forEach(catalog::resetModule));
+    return IntStream.range(FIRST_STREAM_ID, endStreamId)
+        .mapToObj(streamId -> fixture.submit(streamId, "k", "append a" + BURN))
+        .toList();
   }
 
   @Test
