@@ -14,19 +14,13 @@ import java.util.concurrent.Executor;
  * at a time, and the next task is that of the tenant that has used the least time. Thread-safe.
  */
 public final class TenantExecutor {
-  /** The unfinished tasks of one tenant. */
+  /** The unfinished tasks of one tenant. An empty one stays while it is ahead of the others' time. */
   private static final class TaskQueue {
-    final int tenantId;
     final Queue<Runnable> tasks = new ArrayDeque<>();
     long usedNanos;
 
     /** Orders queues that have used the same time. */
     long sequence;
-
-    TaskQueue(int tenantId, long usedNanos) {
-      this.tenantId = tenantId;
-      this.usedNanos = usedNanos;
-    }
   }
 
   private final Executor executor;
@@ -48,10 +42,10 @@ public final class TenantExecutor {
   }
 
   public synchronized void execute(int tenantId, Runnable task) {
-    TaskQueue queue =
-        queuesByTenantId.computeIfAbsent(tenantId, _ -> new TaskQueue(tenantId, virtualNanos));
+    TaskQueue queue = queuesByTenantId.computeIfAbsent(tenantId, _ -> new TaskQueue());
     queue.tasks.add(task);
     if (queue.tasks.size() == 1) {
+      queue.usedNanos = Math.max(queue.usedNanos, virtualNanos);
       scheduleQueue(queue);
     }
   }
@@ -81,10 +75,12 @@ public final class TenantExecutor {
   private synchronized void finishTask(TaskQueue queue, long durationNanos) {
     queue.tasks.remove();
     queue.usedNanos += durationNanos;
-    if (queue.tasks.isEmpty()) {
-      queuesByTenantId.remove(queue.tenantId);
-    } else {
+    if (!queue.tasks.isEmpty()) {
       scheduleQueue(queue);
+    } else if (queuesByTenantId.values().stream().allMatch(it -> it.tasks.isEmpty())) {
+      queuesByTenantId.clear();
+    } else {
+      queuesByTenantId.values().removeIf(it -> it.tasks.isEmpty() && it.usedNanos <= virtualNanos);
     }
   }
 }
