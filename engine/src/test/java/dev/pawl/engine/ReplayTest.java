@@ -86,6 +86,20 @@ class ReplayTest {
   }
 
   @Test
+  void startsAgainOnANewLeader() {
+    createLongHistory();
+    ReplayInstance request = new ReplayInstance(1, "m", "k", 1);
+    assertThat(readPage(request).isUnfinished()).isTrue();
+
+    fixture.restart();
+    assertThat(fixture.send(1, "k", "append b")).isEqualTo("APPLIED");
+
+    assertThat(readLastPage(request))
+        .extracting(Replay::isMatch, Replay::isFromCreation, Replay::stepCount)
+        .containsExactly(true, true, 61L);
+  }
+
+  @Test
   void blocksNoRead() {
     fixture.send(1, "other", "append a");
     createLongHistory();

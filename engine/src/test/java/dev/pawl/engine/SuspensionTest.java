@@ -5,15 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.pawl.testing.ExpectedFailure;
-import dev.pawl.protocol.PartitionRequest.Replay;
-import dev.pawl.protocol.PartitionRequest.Rebuilt;
-
 
 /** Checks what happens around a callback that takes many slices. */
 class SuspensionTest {

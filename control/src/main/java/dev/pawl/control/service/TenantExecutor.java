@@ -14,7 +14,9 @@ import java.util.concurrent.Executor;
  * at a time, and the next task is that of the tenant that has used the least time. Thread-safe.
  */
 public final class TenantExecutor {
-  /** The unfinished tasks of one tenant. An empty one stays while it is ahead of the others' time. */
+  /**
+   * The unfinished tasks of one tenant. An empty one stays while it is ahead of the others' time.
+   */
   private static final class TaskQueue {
     final Queue<Runnable> tasks = new ArrayDeque<>();
     long usedNanos;

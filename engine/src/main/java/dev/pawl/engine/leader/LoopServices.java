@@ -35,7 +35,8 @@ public record LoopServices(
       EngineConfig config) {
     long memoryBudgetBytes = config.memoryBudgetBytes();
     Scheduler scheduler =
-        new Scheduler(clock, ExecutionPool.getMaxSuspendedCount(memoryBudgetBytes), memoryBudgetBytes);
+        new Scheduler(
+            clock, ExecutionPool.getMaxSuspendedCount(memoryBudgetBytes), memoryBudgetBytes);
     EngineMetrics metrics = new EngineMetrics();
     StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
     return new LoopServices(
