@@ -36,7 +36,7 @@ final class FetchService {
   }
 
   /** Ignores a request that arrives during an export; its sender repeats it. */
-  void onHistoryRequest(Envelope envelope, Message.HistoryRequest request) {
+  void onHistoryRequest(Envelope envelope, Message.HistoryRequest request, boolean isBehind) {
     if (isExporting) {
       return;
     }
@@ -51,7 +51,10 @@ final class FetchService {
             group.host.chunkBytes,
             chunk -> {
               isExporting = false;
-              group.reply(envelope, new Message.HistoryResponse(successor, chunk));
+              group.reply(
+                  envelope,
+                  new Message.HistoryResponse(
+                      successor, chunk, isBehind && chunk.entries().isEmpty()));
             });
   }
 

@@ -176,6 +176,7 @@ final class FrameReader {
 
   private Message.HistoryResponse readHistoryResponse() {
     LogPosition successor = readPosition();
+    boolean isBehind = fields.readBoolean();
     long writeMillis = readNonNegative();
     long previousIndex = readNonNegative();
     List<LogEntry> entries = readEntries(new LogPosition(0, previousIndex), successor.term());
@@ -183,7 +184,7 @@ final class FrameReader {
       throw new MalformedDataException("history does not end before entry " + successor.index());
     }
     return new Message.HistoryResponse(
-        successor, new HistoryChunk(entries.reversed(), writeMillis));
+        successor, new HistoryChunk(entries.reversed(), writeMillis), isBehind);
   }
 
   private FetchRequest readFetchRequest() {

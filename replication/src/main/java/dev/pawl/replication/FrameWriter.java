@@ -170,6 +170,7 @@ final class FrameWriter {
       case Message.HistoryResponse response -> {
         response.successor().writeTo(fields.writeByte(HISTORY_RESPONSE));
         fields
+            .writeBoolean(response.isBehind())
             .writeVarint(response.chunk().writeMillis())
             .writeVarint(response.successor().index() - response.chunk().entries().size() - 1);
         writeEntries(response.chunk().entries().reversed());

@@ -186,7 +186,9 @@ final class Group {
       case Message.FreeSpaceReport report ->
           host.peers.get(envelope.senderId()).freeBytes = report.freeBytes();
       case FetchRequest request -> fetchService.onRequest(envelope, request);
-      case Message.HistoryRequest request -> fetchService.onHistoryRequest(envelope, request);
+      case Message.HistoryRequest request ->
+          fetchService.onHistoryRequest(
+              envelope, request, historyCopy.isBehind(request.successor().index()));
       case Message.HistoryResponse response ->
           historyCopy.onResponse(envelope.senderId(), response);
       case VoteRequest request -> election.onVoteRequest(envelope, request);

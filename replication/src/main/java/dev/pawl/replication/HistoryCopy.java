@@ -6,33 +6,33 @@ import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the history that a replica's snapshots have skipped from the other replicas, newest chunk
- * first. It asks them in turn until it has a chunk with all inputs.
+ * first. It asks them in turn until it has a chunk with all inputs. A stored chunk is final, so the
+ * copy is suspended while a missing source may have inputs that the others lack.
  */
 final class HistoryCopy {
-  /** The requests, one election timeout apart, after which a silent source is left out. */
-  private static final int MAX_CONNECTED_ATTEMPT_COUNT = 30;
-
-  private static final int MAX_DISCONNECTED_ATTEMPT_COUNT = 2;
   private static final int MAX_EMPTY_HEARTBEAT_COUNT = 10;
 
   private final Group group;
-  private final List<Integer> sourceIds = new ArrayList<>();
-  private int sourceIndex;
-  private int attemptCount;
   private long retryNanos;
   private long emptyHeartbeatCount;
 
-  /** The oldest entry here, while a request for its predecessors is in flight. */
-  private @Nullable LogEntry successor;
+  /** The entry whose predecessors are copied next, or null before the first search for it. */
+  private @Nullable LogPosition successor;
+
+  /** Null unless the copy runs or is suspended. */
+  private @Nullable HistorySources sources;
+
+  /** The entry at {@link #successor}, while a request for its predecessors is in flight. */
+  private @Nullable LogEntry requestedEntry;
 
   private HistoryChunk chunk = HistoryChunk.EMPTY;
   private boolean isSearching;
-  private boolean isQueued;
+  private boolean isSuspended;
   private boolean isFinished;
 
   HistoryCopy(Group group) {
@@ -46,57 +46,83 @@ final class HistoryCopy {
         && (hasCommittedEntry() || emptyHeartbeatCount < MAX_EMPTY_HEARTBEAT_COUNT);
   }
 
+  /**
+   * Returns whether this replica may still get the entry at {@code index}. A copy waits only for
+   * those that are at a later entry, so no two wait for each other.
+   */
+  boolean isBehind(long index) {
+    return index > group.log.getCommitIndex()
+        || (isPending() && (successor == null || index < successor.index()));
+  }
+
   private boolean hasCommittedEntry() {
     return group.log.getCommitIndex() > group.getInstalledIndex();
   }
 
   void onHeartbeatInterval() {
-    HostContext host = group.host;
-    if (successor != null && host.getNowNanos() >= retryNanos) {
-      Peer source = host.peers.get(sourceIds.get(sourceIndex));
-      boolean mayAnswer =
-          source.isConnected
-              && !source.hasHistoryTimedOut
-              && source.syncDelayNanos < host.maxStallNanos;
-      if (attemptCount
-          >= (mayAnswer ? MAX_CONNECTED_ATTEMPT_COUNT : MAX_DISCONNECTED_ATTEMPT_COUNT)) {
-        source.hasHistoryTimedOut |= mayAnswer;
-        sourceIds.remove(/* index */ sourceIndex);
-        attemptCount = 0;
+    if (sources != null) {
+      if (group.host.getNowNanos() >= retryNanos) {
+        onTimeout(sources);
       }
-      requestOrImport(successor);
     } else if (!hasCommittedEntry()) {
       emptyHeartbeatCount = group.recovery.isNormal() ? emptyHeartbeatCount + 1 : 0;
     } else if (isPending()
         && !isSearching
-        && (!isQueued || host.runningHistoryCopy == null)
+        && (successor == null || group.host.runningHistoryCopy == null)
         && group.recovery.isNormal()) {
       isSearching = true;
       group.log.getWal().findHistoryStart(this::onHistoryStart);
     }
   }
 
+  private void onTimeout(HistorySources sources) {
+    if (requestedEntry != null) {
+      sources.onTimeout();
+      requestOrImport(sources, requestedEntry);
+    } else if (isSuspended && sources.isWaitRequired()) {
+      sources.getMissingIds().forEach(this::sendRequest);
+    } else if (isSuspended) {
+      resetCopy();
+    }
+  }
+
   void onResponse(int senderId, HistoryResponse response) {
-    group.host.peers.get(senderId).hasHistoryTimedOut = false;
-    if (successor == null
-        || response.successor().index() != successor.index()
-        || senderId != sourceIds.get(sourceIndex)) {
+    Peer sender = group.host.peers.get(senderId);
+    sender.hasHistoryTimedOut = false;
+    if (response.isBehind()) {
+      sender.markHistoryMissing(group.host.getNowNanos());
+    } else {
+      sender.historyMissingSinceNanos = null;
+    }
+    if (sources == null || !response.successor().equals(successor)) {
       return;
     }
-    attemptCount = 0;
-    if (response.chunk().entries().isEmpty()) {
-      sourceIds.remove(/* index */ sourceIndex);
-    } else {
-      HistoryChunk received = correctWriteTime(senderId, response.chunk());
-      chunk = chunk.entries().isEmpty() ? received : mergeInputs(received);
-      sourceIndex++;
+    if (isSuspended && (!response.isBehind() || sources.isSilent(senderId))) {
+      resetCopy();
+    } else if (requestedEntry != null && senderId == sources.getCurrentId()) {
+      if (!response.chunk().entries().isEmpty()) {
+        HistoryChunk received = correctWriteTime(senderId, response.chunk());
+        chunk = chunk.entries().isEmpty() ? received : mergeInputs(received);
+      }
+      sources.onResponse(response.isBehind());
+      requestOrImport(sources, requestedEntry);
     }
-    requestOrImport(successor);
   }
 
   void finish() {
     isFinished = true;
-    successor = null;
+    resetCopy();
+  }
+
+  /** Unless the copy is finished, a later heartbeat starts it again at the newest gap. */
+  private void resetCopy() {
+    sources = null;
+    requestedEntry = null;
+    isSuspended = false;
+    releaseTurn();
+  }
+
+  private void releaseTurn() {
     if (equals(group.host.runningHistoryCopy)) {
       group.host.runningHistoryCopy = null;
     }
@@ -104,42 +130,40 @@ final class HistoryCopy {
 
   private void onHistoryStart(@Nullable LogEntry oldest) {
     isSearching = false;
-    isQueued = true;
     if (oldest == null) {
       finish();
-    } else if (group.host.runningHistoryCopy == null && !isFinished) {
+      return;
+    }
+    successor = new LogPosition(oldest.term(), oldest.index());
+    if (group.host.runningHistoryCopy == null && !isFinished) {
       group.host.runningHistoryCopy = this;
-      // A replica that a move has replaced is among the settled voters, and is deleted afterwards.
-      Stream.concat(
-              group.log.getMembership().getAllMembers().stream(),
-              group.demotionRules.getSettledVoters().stream())
-          .distinct()
-          .filter(id -> id != group.host.nodeId)
-          .forEach(sourceIds::add);
-      requestOrImport(oldest);
+      sources = new HistorySources(group);
+      requestOrImport(sources, oldest);
     }
   }
 
-  private void requestOrImport(LogEntry oldest) {
+  private void requestOrImport(HistorySources sources, LogEntry oldest) {
     List<LogEntry> entries = chunk.entries();
-    if (sourceIndex < sourceIds.size()
-        && (entries.isEmpty() || entries.stream().anyMatch(HistoryCopy::lacksInputs))) {
-      successor = oldest;
-      attemptCount++;
-      retryNanos = group.host.getNowNanos() + group.host.electionTimeoutNanos;
-      group.send(
-          sourceIds.get(sourceIndex),
-          Envelope.UNKNOWN_BOOT,
-          new HistoryRequest(new LogPosition(oldest.term(), oldest.index())));
-    } else if (entries.isEmpty()) {
-      finish();
-    } else {
+    boolean isComplete = !entries.isEmpty() && entries.stream().noneMatch(HistoryCopy::lacksInputs);
+    if (!isComplete && sources.hasCurrent()) {
+      requestedEntry = oldest;
+      sendRequest(sources.getCurrentId());
+      return;
+    }
+    requestedEntry = null;
+    boolean isWaitRequired = !isComplete && sources.isWaitRequired();
+    if (isWaitRequired) {
+      entries = entries.stream().takeWhile(entry -> !lacksInputs(entry)).toList();
+    }
+    HistoryChunk imported = new HistoryChunk(entries, chunk.writeMillis());
+    chunk = HistoryChunk.EMPTY;
+    if (!entries.isEmpty()) {
       group
           .log
           .getWal()
           .importHistory(
               oldest,
-              chunk,
+              imported,
               isStored -> {
                 if (isStored && !isFinished) {
                   group.log.getWal().findHistoryStart(next -> continueCopy(oldest, next));
@@ -147,10 +171,18 @@ final class HistoryCopy {
                   finish();
                 }
               });
-      successor = null;
-      chunk = HistoryChunk.EMPTY;
-      sourceIndex = 0;
+    } else if (isWaitRequired) {
+      isSuspended = true;
+      releaseTurn();
+    } else {
+      finish();
     }
+  }
+
+  private void sendRequest(int sourceId) {
+    retryNanos = group.host.getNowNanos() + group.host.electionTimeoutNanos;
+    group.send(
+        sourceId, Envelope.UNKNOWN_BOOT, new HistoryRequest(Objects.requireNonNull(successor)));
   }
 
   /**
@@ -158,10 +190,12 @@ final class HistoryCopy {
    * twice. If {@code next} does not precede {@code previous}, the imported chunk has expired.
    */
   private void continueCopy(LogEntry previous, @Nullable LogEntry next) {
-    if (next == null || next.index() >= previous.index() || isFinished) {
+    if (next == null || next.index() >= previous.index() || sources == null) {
       finish();
     } else {
-      requestOrImport(next);
+      successor = new LogPosition(next.term(), next.index());
+      sources.startChunk();
+      requestOrImport(sources, next);
     }
   }
 

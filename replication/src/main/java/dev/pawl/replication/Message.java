@@ -132,7 +132,9 @@ sealed interface Message {
   /** Asks any replica for the history that precedes {@code successor}. */
   record HistoryRequest(LogPosition successor) implements Message {}
 
-  record HistoryResponse(LogPosition successor, HistoryChunk chunk) implements Message {}
+  /** {@code isBehind} means that the sender lacks {@code successor}, but may still get it. */
+  record HistoryResponse(LogPosition successor, HistoryChunk chunk, boolean isBehind)
+      implements Message {}
 
   /** The leader hands over: the receiver campaigns at once, without a pre-vote. */
   record TimeoutNow() implements Message {}

@@ -8,6 +8,9 @@ import dev.pawl.storage.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryCopyTest {
   @Test
@@ -197,6 +200,72 @@ class HistoryCopyTest {
 
     assertThat(damaged.getStatus(GROUP).hasLostData()).isFalse();
     assertThat(damaged.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+  }
+
+  /** A source that misses 500 commands needs a snapshot, and first copies a gap of its own. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs(int missedCommandCount) {
+    TestCluster cluster = createCluster();
+    cluster.commitCommands(500);
+    cluster.runFor(300);
+    TestNode rebuilt = cluster.waitForLeader();
+    long index = rebuilt.getStatus(GROUP).commitIndex() - 1;
+    TestNode deferred = findDeferredNode(cluster, index);
+    TestNode source = cluster.getNode(6 - rebuilt.id - deferred.id);
+    rebuilt.loseDisk(GROUP);
+    cluster.runFor(10_000);
+
+    source.kill();
+    cluster.commitCommands(1 + missedCommandCount);
+    rebuilt.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(70_000);
+    assertThat(rebuilt.getStatus(GROUP).isCopyingHistory()).isTrue();
+    source.start();
+    source.getHost().setHistoryCopyEnabled(true);
+
+    cluster.waitUntil("the history is copied", () -> !rebuilt.getStatus(GROUP).isCopyingHistory());
+    assertThat(rebuilt.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+  }
+
+  @Test
+  void isolatedReplicaContinuesItsCopyAfterTheOutage() {
+    TestCluster cluster = createCluster();
+    TestNode moved = moveWithoutCopy(cluster);
+
+    cluster.network.isolate(moved);
+    moved.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(100_000);
+    assertThat(moved.getStatus(GROUP).isCopyingHistory()).isTrue();
+    cluster.network.heal();
+
+    cluster.waitUntil("the history is copied", () -> !moved.getStatus(GROUP).isCopyingHistory());
+    assertThat(moved.readEntry(GROUP, 10).type()).isEqualTo(LogEntry.COMMAND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5000", "2, 70000"})
+  void moveDoesNotWaitForDeadSourcesWithoutALimit(int deadCount, long timeoutMillis) {
+    TestCluster cluster = createCluster();
+    TestNode moved = moveWithoutCopy(cluster);
+
+    cluster.getNodes().subList(0, deadCount).forEach(TestNode::kill);
+    moved.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(timeoutMillis);
+
+    assertThat(moved.getStatus(GROUP).isCopyingHistory()).isFalse();
+    assertThat(moved.readEntry(GROUP, 10)).isNotNull();
+  }
+
+  /** Replaces node 1 with node 4, which is returned. */
+  private static TestNode moveWithoutCopy(TestCluster cluster) {
+    cluster.commitCommands(500);
+    TestNode moved = cluster.getNode(4);
+    moved.getHost().setHistoryCopyEnabled(false);
+    cluster.move(cluster.getNodes().subList(1, 4), 1);
+    moved.getHost().setSettledVoters(GROUP, List.of(1, 2, 3));
+    cluster.runFor(2_000);
+    return moved;
   }
 
   private static TestNode findDeferredNode(TestCluster cluster, long index) {

@@ -1,0 +1,8 @@
+# core8/01, operator8/01, operator8/02: a silent source ends a copy of history
+
+- **Found by:** Independent, model-run tests of the core and of the operator's tools.
+- **How it showed:** A source restarted during the rebuild of a disk, or the network failed for 30 s during a move. The copy counted as complete, and up to 259 of 400 rebuilds failed with `HISTORY_EXPIRED`.
+- **Cause:** `HistoryCopy` dropped a source after two unanswered requests or one empty answer, and stored chunks without its inputs.
+- **Fix:** The copy is suspended while the missing sources may hold both copies of an input. A source that lacks the requested entry says whether it may still get it.
+- **Cost and limits:** A rebuilt replica has no older history while a peer with some of its inputs is down. A move with two silent sources settles up to a minute later, and then gives up what only those have.
+- **Test:** `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs`, `HistoryCopyTest.isolatedReplicaContinuesItsCopyAfterTheOutage`.

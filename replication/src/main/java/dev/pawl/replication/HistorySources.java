@@ -1,0 +1,120 @@
+package dev.pawl.replication;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The replicas that a {@link HistoryCopy} asks in turn, and which of them it must wait for. */
+final class HistorySources {
+  /** The requests, one election timeout apart, after which a source counts as silent. */
+  private static final int MAX_CONNECTED_ATTEMPT_COUNT = 30;
+
+  private static final int MAX_DISCONNECTED_ATTEMPT_COUNT = 2;
+  private static final int INPUT_COPY_COUNT = 2;
+
+  /** A move waits for its copy, and blocks the repair of the group's other replicas meanwhile. */
+  private static final long MOVE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final Group group;
+  private final List<Integer> sourceIds;
+  private final Set<Integer> silentIds = new HashSet<>();
+
+  /** The sources that lack the current chunk's successor, but may still get it. */
+  private final Set<Integer> behindIds = new HashSet<>();
+
+  private int sourceIndex;
+  private int attemptCount;
+
+  HistorySources(Group group) {
+    this.group = group;
+    // A replica that a move has replaced is among the settled voters, and is deleted afterwards.
+    sourceIds =
+        Stream.concat(
+                group.log.getMembership().getAllMembers().stream(),
+                group.demotionRules.getSettledVoters().stream())
+            .distinct()
+            .filter(id -> id != group.host.nodeId)
+            .toList();
+  }
+
+  /** Returns whether some source has not been asked for the current chunk. */
+  boolean hasCurrent() {
+    return sourceIndex < sourceIds.size();
+  }
+
+  int getCurrentId() {
+    return sourceIds.get(sourceIndex);
+  }
+
+  void startChunk() {
+    behindIds.clear();
+    moveTo(0);
+  }
+
+  void onResponse(boolean isBehind) {
+    if (isBehind) {
+      behindIds.add(getCurrentId());
+    }
+    moveTo(sourceIndex + 1);
+  }
+
+  void onTimeout() {
+    Peer source = group.host.peers.get(getCurrentId());
+    boolean mayAnswer =
+        source.isConnected
+            && !source.hasHistoryTimedOut
+            && source.syncDelayNanos < group.host.maxStallNanos;
+    if (++attemptCount
+        >= (mayAnswer ? MAX_CONNECTED_ATTEMPT_COUNT : MAX_DISCONNECTED_ATTEMPT_COUNT)) {
+      source.hasHistoryTimedOut |= mayAnswer;
+      source.markHistoryMissing(group.host.getNowNanos());
+      silentIds.add(getCurrentId());
+      moveTo(sourceIndex + 1);
+    }
+  }
+
+  boolean isSilent(int sourceId) {
+    return silentIds.contains(sourceId);
+  }
+
+  List<Integer> getMissingIds() {
+    return sourceIds.stream()
+        .filter(id -> silentIds.contains(id) || behindIds.contains(id))
+        .toList();
+  }
+
+  /**
+   * Returns whether the missing sources may have history that the others lack. Two voters store
+   * each input, so one of three may be missing, but neither peer of a replica that is rebuilt.
+   */
+  boolean isWaitRequired() {
+    Set<Integer> memberIds = Set.copyOf(group.log.getMembership().getAllMembers());
+    Set<Integer> settledIds = Set.copyOf(group.demotionRules.getSettledVoters());
+    Set<Integer> holderIds = new HashSet<>(settledIds.isEmpty() ? memberIds : settledIds);
+    boolean isMoving = !holderIds.equals(memberIds);
+    holderIds.remove(group.host.nodeId);
+    List<Integer> missingIds = getMissingIds().stream().filter(holderIds::contains).toList();
+    if (group.id == ReplicaHost.CATALOG_GROUP_ID
+        || missingIds.size() <= Math.max(0, holderIds.size() - INPUT_COPY_COUNT)) {
+      return false;
+    }
+    boolean isIsolated = silentIds.size() == sourceIds.size();
+    return !isMoving || isIsolated || missingIds.stream().anyMatch(this::isWithinMoveTimeout);
+  }
+
+  private boolean isWithinMoveTimeout(int sourceId) {
+    Long missingSinceNanos = group.host.peers.get(sourceId).historyMissingSinceNanos;
+    return missingSinceNanos == null
+        || group.host.getNowNanos() - missingSinceNanos < MOVE_TIMEOUT_NANOS;
+  }
+
+  private void moveTo(int firstIndex) {
+    attemptCount = 0;
+    sourceIndex = firstIndex;
+    while (hasCurrent() && silentIds.contains(getCurrentId())) {
+      sourceIndex++;
+    }
+  }
+}
