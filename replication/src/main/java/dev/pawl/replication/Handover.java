@@ -137,7 +137,9 @@ final class Handover {
   void process() {
     if (target == null && host.peers.isStopping(host.nodeId)) {
       boolean isPaced = host.peers.getStopDurationMillis() < MAX_PACED_STOP_MILLIS;
-      startToPreferred(id -> !isPaced || tryAcquirePace(id), "this node is stopping");
+      startToPreferred(
+          id -> !isPaced || (!hasFitterAlternative(id) && tryAcquirePace(id)),
+          "this node is stopping");
     }
     if (target == null && host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())) {
       startToPreferred(this::stallsLess, "this loop stalls repeatedly");
@@ -167,6 +169,18 @@ final class Handover {
       target.send(new TimeoutNow());
     }
     host.scheduler.wakeAt(group, deadlineNanos);
+  }
+
+  /**
+   * Returns whether {@code nodeId} refuses requests or has a hung disk, unlike another running
+   * replica. With an expired certificate it may not hear that replica, and would demote it.
+   */
+  private boolean hasFitterAlternative(int nodeId) {
+    IntPredicate isUnfit = id -> host.peers.get(id).syncDelayNanos >= host.electionTimeoutNanos;
+    return isUnfit.test(nodeId)
+        && group.log.getMembership().getElectorate().getReplicas().stream()
+            .anyMatch(
+                id -> !host.peers.isStopping(id) && leader.isResponsive(id) && !isUnfit.test(id));
   }
 
   private void restartTimeout(int targetId) {

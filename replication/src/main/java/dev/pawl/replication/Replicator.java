@@ -65,6 +65,7 @@ final class Replicator {
   private long confirmedRound;
   private boolean isNormal;
   private boolean isWarm;
+  private ProxyPoll proxyPoll;
 
   Replicator(Group group, int nodeId, long nextIndex) {
     this.group = group;
@@ -76,6 +77,11 @@ final class Replicator {
     cursor = new LogCursor(group, host.throttledChunkBytes);
     lastResponseNanos = host.getNowNanos();
     creditedBytes = log.getAppendedBytes();
+    proxyPoll = new ProxyPoll(group, nodeId);
+  }
+
+  long getBootId() {
+    return bootId;
   }
 
   long getMatchIndex() {
@@ -175,6 +181,9 @@ final class Replicator {
     if (!isProbing && !isResponsive()) {
       startProbe(nextIndex);
     }
+    if (!isNormal) {
+      proxyPoll.onHeartbeatInterval();
+    }
   }
 
   /** Stops streaming into a connection that has lost frames. */
@@ -260,6 +269,7 @@ final class Replicator {
     confirmedRound = 0;
     isNormal = false;
     isWarm = false;
+    proxyPoll = new ProxyPoll(group, nodeId);
     isHeartbeatDue = true;
   }
 
@@ -437,7 +447,7 @@ final class Replicator {
 
   private void sendAppend(List<LogEntry> entries, long confirmationRound) {
     LogPosition previous = log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex()));
-    RecoveryTarget target = isNormal ? null : group.createRecoveryTarget();
+    RecoveryTarget target = isNormal ? null : proxyPoll.createRecoveryTarget();
     sentCommitIndex = log.getCommitIndex();
     send(
         new Append(

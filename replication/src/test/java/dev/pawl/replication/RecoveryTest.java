@@ -66,6 +66,31 @@ class RecoveryTest {
   }
 
   @Test
+  void leaderPollsAVoterThatARestartedReplicaCannotReach() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode restarted = cluster.getNode(2);
+    cluster.network.cutLink(restarted, cluster.getNode(3));
+
+    restarted.restartWithDisk(restarted.disk.copy());
+
+    cluster.waitUntil("node 2 recovers", () -> restarted.isNormal(GROUP));
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void leaderDoesNotPollForAReplicaWhileAnotherVoterIsUnreachable() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode restarted = cluster.getNode(2);
+    cluster.network.isolate(cluster.getNode(3));
+
+    restarted.restartWithDisk(restarted.disk.copy());
+    cluster.runFor(20_000);
+
+    assertThat(restarted.isNormal(GROUP)).isFalse();
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
   void pollWhoseAnswersWereNeverValidTogetherDoesNotCompleteUnderAStaleLeader() {
     TestCluster cluster = TestCluster.startGroup(5, 5);
     TestNode a = cluster.getNode(1);

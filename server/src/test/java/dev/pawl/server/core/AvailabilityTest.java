@@ -352,6 +352,29 @@ class AvailabilityTest {
   }
 
   @Test
+  void twoNodesRestartInTurnBesideAnExpiredCertificate() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    cluster.events.runFor(3_000);
+    cluster.findProcess(3).node.setCertificateExpired(true);
+    cluster.events.runFor(12_000);
+
+    for (int nodeId : List.of(2, 1)) {
+      // A process exits after 13 s, even if it still awaits the promotion of the expired node.
+      cluster.findProcess(nodeId).node.prepareStop();
+      cluster.events.runFor(13_000);
+      cluster.kill(nodeId);
+      cluster.cutDirection(nodeId, 3);
+      cluster.start(nodeId);
+      cluster.events.runFor(15_000);
+    }
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .as("leaders after both restarts")
+        .isNotEmpty()
+        .doesNotContain(0);
+  }
+
+  @Test
   void nodeBehindTheClusterEpochHandsOverItsLeaderships() {
     TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
     cluster.events.runFor(3_000);
