@@ -134,7 +134,9 @@ final class Flusher {
   }
 
   private long getMinReferencedIndex(long appliedIndex) {
-    if (forbidsReferences || unflushedBytes == 0) {
+    // Damage to a referenced entry makes the whole store unusable, and only a peer can replace it.
+    boolean isSoleVoter = group.log.getMembership().voters().size() == 1;
+    if (forbidsReferences || unflushedBytes == 0 || isSoleVoter) {
       return StateMachine.NO_REFERENCES;
     }
     long flushIndex = group.log.getWal().getFlushIndex();

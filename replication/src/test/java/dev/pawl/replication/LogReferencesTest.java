@@ -85,6 +85,22 @@ class LogReferencesTest {
   }
 
   @Test
+  void storeOfASoleVoterNeverDependsOnItsLog() {
+    TestCluster single = TestCluster.startPlacedGroup(1, 1);
+    single.usesReferences = true;
+    TestNode node = single.getNode(1);
+
+    for (int round = 0; round < 100; round++) {
+      single.commitCommands(1);
+      single.runFor(50);
+      assertThat(node.getMachine(GROUP).getFirstReferencedIndex())
+          .isEqualTo(StateMachine.NO_REFERENCES);
+    }
+
+    assertThat(countRuns(node)).isPositive();
+  }
+
+  @Test
   @ExpectedFailure(value = "storage6/02", message = "runs of the last replica")
   void lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry() {
     cluster.commitCommands(20);
