@@ -41,6 +41,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   long lostInputsIndex = -1;
   long writtenBytes;
   boolean canCommit = true;
+  boolean isLeadershipConfirmable = true;
   long minReferencedIndex = StateMachine.NO_REFERENCES;
 
   /** The entries at the end of the log that a restart has yet to apply. */
@@ -153,7 +154,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
 
   @Override
   public void afterConfirmedCommit(GatedAction action) {
-    afterCommit(action);
+    if (isLeadershipConfirmable) {
+      afterCommit(action);
+    } else {
+      action.onOutcomeUnknown();
+    }
   }
 
   @Override

@@ -97,6 +97,16 @@ class IntakeTest {
   }
 
   @Test
+  void deposedLeaderDoesNotReportAGapThatItsSuccessorMayHaveFilled() {
+    long source = Sources.getNamedId("file");
+    fixture.call(new OpenSource(1, source, 5, null));
+
+    fixture.replica.isLeadershipConfirmable = false;
+
+    assertThat(send(source, 5, 1, "append b")).startsWith("OUTCOME_UNKNOWN");
+  }
+
+  @Test
   void opensMarksOnDemandAndNeverAppliesUnderTwoEpochs() {
     long source = Sources.getNamedId("log");
     long older = 5 | Sources.OPEN_ON_DEMAND;

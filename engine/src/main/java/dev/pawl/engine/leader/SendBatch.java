@@ -73,6 +73,7 @@ sealed class SendBatch permits ForwardBatch {
     needsConfirmation |=
         rejection != null
             && (rejection.code() == ErrorCode.SOURCE_EXPIRED
+                || rejection.code() == ErrorCode.OUT_OF_ORDER
                 || rejection.code() == ErrorCode.NO_MODULE
                 || rejection.code() == ErrorCode.QUOTA_EXCEEDED);
   }
