@@ -38,7 +38,7 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
       9L * Limits.MAX_MODULES_PER_STREAM * Limits.MAX_OUTPUT_BYTES_PER_CALLBACK;
 
   private static final long HEAP_BYTES_PER_PERMIT = 8192 * MIB;
-  private static final long LARGE_HEAP_BYTES = 4096 * MIB;
+  private static final long LARGE_HEAP_BYTES = 8192 * MIB;
 
   private static final int MAX_CATALOG_CALLS = 256;
 
@@ -168,7 +168,8 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
   private long getWorkBytes() {
     long loopBytes =
         LoopServices.getMaxWorkBytes(getLoopInstanceBytes())
-            + QueueBudget.FULL_FACTOR * getLoopQueueBytes();
+            + QueueBudget.FULL_FACTOR * getLoopQueueBytes()
+            + Pools.MAX_FORWARDED_BYTES_PER_LOOP;
     return 3 * getClientPoolBytes()
         + getHttpHeadBytes()
         + getHttpBodyBytes()

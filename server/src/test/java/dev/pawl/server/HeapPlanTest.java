@@ -68,7 +68,8 @@ class HeapPlanTest {
     assertThat(memory.getInstanceBytes()).isPositive();
     long loopBytes =
         LoopServices.getMaxWorkBytes(engine.memoryBudgetBytes())
-            + QueueBudget.FULL_FACTOR * engine.queueBudgetBytes();
+            + QueueBudget.FULL_FACTOR * engine.queueBudgetBytes()
+            + Pools.MAX_FORWARDED_BYTES_PER_LOOP;
     return pools.toList().stream()
             .filter(pool -> pool.getName().endsWith("_bytes"))
             .mapToLong(Pool::getCapacity)

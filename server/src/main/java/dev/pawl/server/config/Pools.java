@@ -31,6 +31,9 @@ public record Pools(
   public static final int MIN_HTTP_REQUESTS = 1536;
   public static final int MAX_HTTP_BODY_BYTES = 8 << 20;
 
+  /** The forwarded frames that wait for a loop's partitions. */
+  public static final int MAX_FORWARDED_BYTES_PER_LOOP = 16 << 20;
+
   public List<Pool> toList() {
     return List.of(
         connections,

@@ -6,6 +6,7 @@ import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.Pools;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -37,10 +38,8 @@ final class IntakeQueue {
   @SuppressWarnings("ArrayRecordComponent")
   record Arrival(ClientSession session, byte[] frame, long timeNanos) {}
 
-  private static final long MAX_FORWARDED_BYTES = 16 << 20;
-
   /** Partitions share it as tenants do others, so a congested one leaves room for the rest. */
-  private final Pool forwardedPool = new Pool("forwarded_bytes", MAX_FORWARDED_BYTES);
+  private final Pool forwardedPool = new Pool("forwarded_bytes", Pools.MAX_FORWARDED_BYTES_PER_LOOP);
 
   private final Clock clock;
   private final IntakeTick tick;
