@@ -95,6 +95,25 @@ public final class NodeCommand {
                 getCommandLine()
                     .getOut()
                     .printf("Added node %d. Replicas move to it in the background.%n", node.id()));
+    Path root = cluster.getDataDirectory();
+    if (root != null) {
+      updatePeers(new ClusterDirectory(root));
+    }
+  }
+
+  /** The nodes have been added, so a file that cannot be updated does not fail the command. */
+  private void updatePeers(ClusterDirectory directory) {
+    try {
+      for (Path file : directory.addPeersToSoleNode()) {
+        getCommandLine()
+            .getOut()
+            .printf("Listed the new peers in %s. Copy it to that node's machine.%n", file);
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      getCommandLine()
+          .getErr()
+          .println("warning: cannot check the nodes' 'peers' settings: " + e.getMessage());
+    }
   }
 
   @Command(

@@ -172,8 +172,11 @@ public record ClusterDirectory(Path root) {
   /**
    * Lists all nodes in a file whose {@code peers} has only its own. With a disk from before the
    * cluster grew, that node would otherwise ask no other before it leads.
+   *
+   * @return the files that have changed
    */
-  public void addPeersToSoleNode() throws IOException {
+  public List<Path> addPeersToSoleNode() throws IOException {
+    List<Path> changedFiles = new ArrayList<>();
     List<NodeConfig> configs = readNodeConfigs();
     Map<Integer, Address> peers = new TreeMap<>();
     configs.forEach(config -> peers.put(config.nodeId(), config.address()));
@@ -182,8 +185,10 @@ public record ClusterDirectory(Path root) {
         Settings.read(getConfigFile(config.nodeId()))
             .with("peers", formatPeers(peers))
             .write(formatComment(config));
+        changedFiles.add(getConfigFile(config.nodeId()));
       }
     }
+    return changedFiles;
   }
 
   private static String formatComment(NodeConfig config) {

@@ -115,6 +115,24 @@ class OldDiskTest {
   }
 
   @Test
+  @ExpectedFailure(value = "leads5/09", message = "groups led from the old disk")
+  void diskFromBeforeTheClusterGrewWaitsWithNoConfiguredPeers() {
+    createCluster(1);
+    SimulatedDisk.Copy oldDisk = cluster.getDisk(1).copy();
+    List.of(2, 3).forEach(cluster::start);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(2), TestCluster.getSpec(3))));
+    cluster.events.runFor(20_000);
+    createTenant("kept");
+
+    List.of(1, 2, 3).forEach(cluster::kill);
+    cluster.getDisk(1).restore(oldDisk);
+    cluster.start(1);
+    cluster.events.runFor(5_000);
+
+    assertThat(getStatus(1).ledGroupIds()).as("groups led from the old disk").isEmpty();
+  }
+
+  @Test
   @ExpectedFailure(value = "known/01", message = "leaders elected from old disks")
   void twoOldDisksWaitIfTheirOnlyWitnessHasLostItsDisk() {
     createCluster(3);
