@@ -9,8 +9,11 @@
 
 **Cost.** The sizing rule asks for about twice the memory. The client pools, the entry cache and the budget for queues are smaller, so heavy outputs are flushed sooner; the effect on speed was not measured.
 
-**What remains.** The budgets are only sure to fit from a `memory-mib` of 1,024 + 768 × `loop-count` on. With 4 loops they take 103% of the heap at 2048, and 144% at 1024, because each must hold its largest item:
+**What remains.** The budgets are only sure to fit from a `memory-mib` of 1,024 + 768 × `loop-count` on. With 4 loops they take about 107% of the heap at 2048, and 153% at 1024, because each must hold its largest item:
 288 MiB for the largest message on a leader and a follower, and two guests' memories per loop. A leader judges by its own memory, so a follower with a smaller heap or more replicas is not protected.
+
+**Tried and failed.** With no minimum for any pool, the budgets of a node of 1024 MiB with 4 loops still took 910 of 682 MiB, and `ResponseMemoryTest` failed, since a pool that is smaller than its largest item refuses that for ever.
+Build b222fc28 documents `memory-mib=256` with up to 64 loops. That heap of 170 MiB is below the 184 MiB of one guest and one largest message on its leader, and its limits cannot fall, since history must replay. Refusing such nodes would end their upgrade.
 
 **Test.** `HeapPlanTest`, `RunWriterTest.theIndexOfARunIsCountedUntilItsRelease`, and in `MemoryBoundsTest`: `otherResidentDataDisplacesCachedInstances`, `theTablesOfStreamsAreChargedUntilTheReplicaCloses` and `theLargestTenantIsRefusedWhenDataThatCannotBeEvictedFillsTheHeap`.
 

@@ -39,7 +39,8 @@ final class IntakeQueue {
   record Arrival(ClientSession session, byte[] frame, long timeNanos) {}
 
   /** Partitions share it as tenants do others, so a congested one leaves room for the rest. */
-  private final Pool forwardedPool = new Pool("forwarded_bytes", Pools.MAX_FORWARDED_BYTES_PER_LOOP);
+  private final Pool forwardedPool =
+      new Pool("forwarded_bytes", Pools.MAX_FORWARDED_BYTES_PER_LOOP);
 
   private final Clock clock;
   private final IntakeTick tick;
