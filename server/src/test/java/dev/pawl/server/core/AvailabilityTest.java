@@ -360,7 +360,7 @@ class AvailabilityTest {
 
     for (int nodeId : List.of(2, 1)) {
       // A process exits after 13 s, even if it still awaits the promotion of the expired node.
-      cluster.findProcess(nodeId).node.prepareStop();
+      var _ = cluster.findProcess(nodeId).node.prepareStop();
       cluster.events.runFor(13_000);
       cluster.kill(nodeId);
       cluster.cutDirection(nodeId, 3);
