@@ -69,6 +69,19 @@ class ExpiredVersionsTest {
   }
 
   @Test
+  @ExpectedFailure(value = "J16", message = "state after the second deploy")
+  void readAfterAForcedRollbackRepeatsNoConversion() {
+    module.deployBinary("append U", true);
+    assertThat(fixture.getState("k")).isEqualTo("aU");
+    module.restoreVersion(1, true);
+    assertThat(fixture.getState("k")).isEqualTo("aU");
+
+    module.deployBinary("append U", true);
+
+    assertThat(fixture.getState("k")).as("state after the second deploy").isEqualTo("aU");
+  }
+
+  @Test
   void previousVersionIsTheLastOfMergedVersions() {
     module.changeConfig(2);
     module.deployBinary("append $previous", true);

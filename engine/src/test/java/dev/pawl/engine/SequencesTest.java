@@ -10,6 +10,7 @@ import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -125,6 +126,21 @@ class SequencesTest {
     fixture.advanceMillis(2_000);
     assertThat(listInstanceRowKeys()).isEmpty();
     assertThat(fixture.engine.getMetrics().getInstanceMemoryBytes().get()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(value = "J26", message = "a message after all instances were deleted")
+  void sequencesOfDeletedInstancesRefuseNoMessage() {
+    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.STATE_BYTES, 60);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    for (String key : List.of("first-key", "second-key")) {
+      assertThat(fixture.sendSequenced(key, 1, "size 1")).isEqualTo("APPLIED");
+      fixture.call(new ChangeInstance(1, "m", key, Change.DELETE, null));
+    }
+
+    assertThat(fixture.sendSequenced("third-key", 1, "size 1"))
+        .as("a message after all instances were deleted")
+        .isEqualTo("APPLIED");
   }
 
   private List<String> listInstanceRowKeys() {

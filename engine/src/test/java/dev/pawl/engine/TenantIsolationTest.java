@@ -25,6 +25,7 @@ import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,19 @@ class TenantIsolationTest {
     fixture.advanceMillis(100);
     assertThat(fixture.readOutputs()).containsExactly("timer1");
     assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  @ExpectedFailure(value = "D19", message = "a message to another stream")
+  void fullDeadLettersOfOneStreamRefuseNoMessageOfAnother() {
+    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
+    setQuotas(UNLIMITED, 200);
+    fixture.send(1, "k", "trap first");
+    fixture.send(1, "k", "trap second");
+
+    assertThat(fixture.send(FakeCatalog.NEXT_STREAM_ID, "k", "append a"))
+        .as("a message to another stream")
+        .isEqualTo("APPLIED");
   }
 
   @ParameterizedTest
