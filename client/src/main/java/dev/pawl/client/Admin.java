@@ -2,6 +2,7 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Predicate;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
@@ -168,10 +169,21 @@ public final class Admin {
       byte[] arguments,
       boolean recordsCompletion,
       Supplier<R> change) {
+    return applyOnce(tenant, stream, arguments, recordsCompletion, change, result -> true);
+  }
+
+  /** Like the other {@code applyOnce}, for a change whose result may report failed steps. */
+  public <R> @Nullable R applyOnce(
+      String tenant,
+      String stream,
+      byte[] arguments,
+      boolean recordsCompletion,
+      Supplier<R> change,
+      Predicate<R> isComplete) {
     return idempotentChange == null
         ? change.get()
         : idempotentChange.applySteps(
-            findStreamId(tenant, stream), arguments, recordsCompletion, change);
+            findStreamId(tenant, stream), arguments, recordsCompletion, change, isComplete);
   }
 
   /** Creates a tenant, or returns the existing one. */

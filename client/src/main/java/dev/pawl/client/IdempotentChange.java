@@ -3,6 +3,7 @@ package dev.pawl.client;
 import static dev.pawl.client.PawlClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Predicate;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
@@ -40,7 +41,7 @@ record IdempotentChange(PawlClient client, String idempotencyKey, String secret)
 
   /** See {@link Admin#applyOnce}. The steps have no identity, so a repeat runs none of them. */
   <R> @Nullable R applySteps(
-      int streamId, byte[] arguments, boolean recordsCompletion, Supplier<R> steps) {
+      int streamId, byte[] arguments, boolean recordsCompletion, Supplier<R> steps, Predicate<R> isComplete) {
     int partition =
         client.getRouting().partitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
     RecordCompletion completion = new RecordCompletion(streamId);
@@ -55,7 +56,7 @@ record IdempotentChange(PawlClient client, String idempotencyKey, String secret)
     }
     R result = steps.get();
     try {
-      if (recordsCompletion) {
+      if (recordsCompletion && isComplete.test(result)) {
         // The results of the steps may have made the claim's position expire.
         ChangeId later = await(client.call(partition, new BeginPartitionChange()));
         callPartition(partition, completion, later.withNonce(digest));

@@ -496,7 +496,8 @@ final class Api {
                     } catch (IOException e) {
                       throw new UncheckedIOException(e);
                     }
-                  });
+                  },
+                  _ -> !exchange.hasFailedSteps());
           return response == null ? Responses.createEmpty() : response;
         });
   }

@@ -84,6 +84,9 @@ final class DiagnosticEndpoints {
             countsByCode.merge(failure.code().name(), 1, Integer::sum);
           }
         });
+    if (!countsByCode.isEmpty()) {
+      exchange.markFailedSteps();
+    }
     Row failures = new Row();
     countsByCode.forEach(failures::add);
     int failedCount = countsByCode.values().stream().mapToInt(Integer::intValue).sum();

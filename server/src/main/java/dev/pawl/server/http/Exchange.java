@@ -73,6 +73,7 @@ final class Exchange implements AutoCloseable {
   private long heldBodyBytes;
   private boolean isAwaitingContinue;
   private boolean isBodyRead;
+  private boolean hasFailedSteps;
   private boolean isBodyBroken;
   private boolean isReusable;
   private boolean isStreaming;
@@ -173,6 +174,15 @@ final class Exchange implements AutoCloseable {
   @Nullable String findHeader(String name) {
     List<String> values = request.headers().getAll(name);
     return values.isEmpty() ? null : getOnlyValue(values, "the header " + name);
+  }
+
+  /** Notes that the response reports failures, so that a repeat must not report a success. */
+  void markFailedSteps() {
+    hasFailedSteps = true;
+  }
+
+  boolean hasFailedSteps() {
+    return hasFailedSteps;
   }
 
   boolean hasHeader(String name) {

@@ -362,6 +362,20 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
+  void repeatOfAResubmissionWithFailuresReportsNoSuccess() throws Exception {
+    Caller admin = createTenant("repeated-resubmission");
+    // The payload exceeds the module's memory.
+    admin.callSuccessfully(
+        "POST", "/messages", "{\"key\":\"k\",\"payload\":\"" + "x".repeat(70_000) + "\"}");
+    String[] header = {"Idempotency-Key", "resubmission"};
+    assertThat(admin.call("POST", "/dead-letters/resubmit-all", "", header).body())
+        .contains("CALLBACK_TRAPPED");
+
+    assertThat(admin.call("POST", "/dead-letters/resubmit-all", "", header).body())
+        .contains("CHANGE_EXPIRED");
+  }
+
+  @Test
   void repeatOfAFailedChangeReportsNoSuccess() throws Exception {
     Caller admin = createTenant("repeated-failure");
     String[] header = {"Idempotency-Key", "deletion"};
