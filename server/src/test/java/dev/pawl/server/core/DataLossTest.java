@@ -647,6 +647,44 @@ class DataLossTest {
   }
 
   @Test
+  void catalogThatAnotherSurvivorHasFetchedReplacesALongerUncommittedTail() {
+    createCluster(4, 1);
+    int leaderId = cluster.getCatalogLeaderId();
+    int learnerId = getLearnerIds().getFirst();
+    List<Integer> lostIds =
+        Stream.of(1, 2, 3, 4).filter(id -> id != leaderId && id != learnerId).toList();
+    List<ChangeId> changeIds = Stream.generate(cluster::beginChange).limit(20).toList();
+    cluster.isolate(List.of(leaderId, learnerId));
+    cluster.cutLink(leaderId, learnerId);
+    for (ChangeId changeId : changeIds) {
+      var _ =
+          cluster.submitChange(leaderId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
+    }
+    cluster.events.runFor(3_000);
+    cluster.kill(leaderId);
+    int successorId =
+        lostIds.stream()
+            .filter(id -> cluster.callNode(id, new GetNodeStatus()).ledGroupIds().contains(0))
+            .findAny()
+            .orElseThrow();
+    cluster.heal();
+    cluster.cutLink(successorId, learnerId);
+    cluster.callNode(successorId, new CreateTenant("fetched"));
+    cluster.events.runFor(5_000);
+    lostIds.forEach(cluster::wipe);
+    cluster.heal();
+    cluster.events.runFor(60_000);
+
+    cluster.start(leaderId);
+    cluster.callNode(leaderId, new ProceedWithout(lostIds, true));
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants())
+        .extracting("name")
+        .containsExactly("acme", "fetched");
+  }
+
+  @Test
   void idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss() {
     createCluster(3, 2);
     deploy("kept");
