@@ -557,6 +557,14 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   record Totals(List<StreamTotals> streams) {}
 
+  /** Lists the pairs of streams between which this partition has applied a forwarded message. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record ListPipelines() implements PartitionRequest<Pipelines> {}
+
+  record Pipelines(List<Pipeline> pipelines) {}
+
+  record Pipeline(int sendingStreamId, int destinationStreamId) {}
+
   /** Every applied message counts once, and every logged callback's fuel. */
   record StreamTotals(int tenantId, int streamId, long appliedMessageCount, long fuelUsed) {
     public StreamTotals add(StreamTotals other) {

@@ -2,6 +2,7 @@ package dev.pawl.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import picocli.CommandLine.ParameterException;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
@@ -47,12 +48,25 @@ public final class ClusterCommand {
               defaultValue = "8s",
               description = "How long to wait for a node to answer (default: ${DEFAULT-VALUE}).")
           Duration timeout,
-      @Option(names = "--json", description = "Prints JSON.") boolean isJson)
+      @Option(names = "--json", description = "Prints JSON.") boolean isJson,
+      @Option(
+              names = "--pipelines",
+              description = "Also names the pipelines to check after an accepted loss.")
+          boolean listsPipelines)
       throws IOException {
+    if (isJson && listsPipelines) {
+      throw new ParameterException(
+          requireNonNull(command).commandLine(), "--pipelines cannot be combined with --json");
+    }
     ClusterOperator operator = new ClusterOperator(cluster.getCredentials());
     ClusterStatus status =
         waitTime == null ? operator.getStatus(timeout) : operator.waitUntilHistoryCopied(waitTime);
     StatusReport.print(status, cluster.getDataDirectory(), getOut(), isJson);
+    if (listsPipelines) {
+      try (PawlClient client = cluster.connect()) {
+        PipelineReport.printPipelines(client, getOut());
+      }
+    }
   }
 
   @Command(name = "down", description = "Stops a local cluster's nodes, and keeps their data.")
@@ -102,6 +116,9 @@ public final class ClusterCommand {
       getOut()
           .println(
               "Any damaged-N/ directory is deleted after history-hours. Move it elsewhere to keep it.");
+      getOut()
+          .println(
+              "Forwarded messages may be missing, or apply twice after a resend. Before you resend, run 'pawl cluster status --wait 30m --pipelines'.");
     }
   }
 

@@ -94,6 +94,36 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void statusNamesThePipelinesAfterAnAcceptedLoss(@TempDir Path files) throws IOException {
+    runPawl("cluster up --data-dir DIR --partitions 2" + SMALL_NODES);
+    runPawl("tenant create acme --data-dir DIR");
+    Path counter = Files.writeString(files.resolve("c.js"), "export function onMessage(m, c) { c.state.count = 1; }");
+    Path relay =
+        Files.writeString(
+            files.resolve("r.js"), "export function onMessage(m, c) { c.send('b', 'k', 'x'); }");
+    Path input = Files.writeString(files.resolve("input"), "{\"key\": \"k\", \"payload\": 1}");
+    runPawl("module deploy acme/b/m " + counter + " --data-dir DIR");
+    runPawl("module deploy acme/a/m " + relay + " --data-dir DIR");
+    LocalCluster cluster = LocalCluster.open(directory);
+    cluster.kill(1);
+    runPawl("send acme/a --data-dir DIR --file " + input);
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () -> runPawl("instance list acme/b/m --json --data-dir DIR").contains("\"k\"")))
+        .isTrue();
+    cluster.kill(2);
+
+    waitForStatus("--accept-data-loss");
+    assertThat(runPawl("cluster proceed-without 1 2 --accept-data-loss --data-dir DIR"))
+        .contains("--pipelines");
+    cluster.wipe(1);
+    cluster.start(1);
+
+    assertThat(runPawl("cluster status --pipelines --data-dir DIR")).contains("acme/a -> acme/b");
+  }
+
+  @Test
   void upNamesTheCommandThatContinuesAfterTwoDamagedDisks() throws IOException {
     runPawl("cluster up --data-dir DIR --partitions 2" + SMALL_NODES);
     LocalCluster cluster = LocalCluster.open(directory);

@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.protocol.PartitionRequest.ListPipelines;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
@@ -215,6 +216,7 @@ final class RequestRouter {
       case GetModuleUsage request -> usage.getModuleUsage(call, request.modules());
       case ExchangeQuotaUse request -> call.replyAfterCommit(loans.exchangeUse(request));
       case GetTotals request -> usage.getTotals(call, request.tenantId());
+      case ListPipelines _ -> usage.listPipelines(call);
       case EvictInstances request ->
           RequestTask.submit(
               leader,

@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.protocol.PartitionRequest.Pipelines;
+import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
@@ -27,6 +29,7 @@ import java.util.List;
 /** Reports what a partition holds for its streams. */
 final class UsageRequests {
   private static final int TOTALS_BYTES = 40;
+  private static final int PIPELINE_BYTES = 32;
   private static final int MODULE_USAGE_BYTES = 256;
 
   private final LeaderContext leader;
@@ -75,6 +78,12 @@ final class UsageRequests {
         leader.state().getTotals().list(id -> id == tenantId || tenantId == Principal.ALL_TENANTS);
     call.reserveReply((long) TOTALS_BYTES * totals.size());
     call.replyAfterConfirmation(new Totals(totals));
+  }
+
+  void listPipelines(Call call) {
+    List<Pipeline> pipelines = leader.state().getMarks().listPipelines();
+    call.reserveReply((long) PIPELINE_BYTES * pipelines.size());
+    call.replyAfterConfirmation(new Pipelines(pipelines));
   }
 
   void getModuleUsage(Call call, List<ModuleId> ids) {

@@ -1,5 +1,6 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.protocol.BackupItem;
@@ -124,6 +125,15 @@ public final class SourceMarks implements RowKind {
       }
     }
     return streamIds;
+  }
+
+  /** Returns the distinct pairs of streams that the marks of forwarded messages name. */
+  public List<Pipeline> listPipelines() {
+    return IntStream.iterate(0, slot -> slot < sizeBytes, slot -> slot + SLOT_BYTES)
+        .filter(slot -> getSendingStreamId(slot) != 0)
+        .mapToObj(slot -> new Pipeline(getSendingStreamId(slot), -getStreamId(slot)))
+        .distinct()
+        .toList();
   }
 
   /** Returns the id of each named source's mark in the streams that pass {@code isIncluded}. */

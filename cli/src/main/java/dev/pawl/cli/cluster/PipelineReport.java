@@ -1,0 +1,41 @@
+package dev.pawl.cli.cluster;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest.ListPipelines;
+import dev.pawl.protocol.PartitionRequest.Pipelines;
+import dev.pawl.protocol.StreamDefinition;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Names the pipelines whose streams an accepted loss may have left inconsistent. */
+final class PipelineReport {
+  private PipelineReport() {}
+
+  static void printPipelines(PawlClient client, PrintWriter out) {
+    List<Pipelines> replies = PawlClient.await(client.callPartitions(new ListPipelines()));
+    Map<Integer, String> pathsById =
+        client.getAdmin().listStreams(null).stream()
+            .collect(Collectors.toMap(StreamDefinition::id, it -> it.tenant() + "/" + it.name()));
+    List<String> lines =
+        replies.stream()
+            .flatMap(reply -> reply.pipelines().stream())
+            .filter(it -> pathsById.containsKey(it.sendingStreamId()))
+            .filter(it -> pathsById.containsKey(it.destinationStreamId()))
+            .map(
+                it ->
+                    "  %s -> %s"
+                        .formatted(
+                            pathsById.get(it.sendingStreamId()),
+                            pathsById.get(it.destinationStreamId())))
+            .distinct()
+            .sorted()
+            .toList();
+    out.printf(
+        "%nPipelines in which an accepted loss can drop or repeat forwarded messages: %d%n",
+        lines.size());
+    lines.forEach(out::println);
+    out.println("A pipeline is not listed if all messages that its destination applied were lost.");
+  }
+}
