@@ -61,7 +61,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
-  private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false);
+  private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false);
   private Partitioner partitioner = cluster.partitioner();
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
   private RecentChanges recentChanges = RecentChanges.EMPTY;

@@ -165,6 +165,7 @@ public sealed interface Row
    * @param finishedStreamId see {@link Definitions#getFinishedStreamId}
    * @param epoch see {@link Definitions#getRestoreEpoch}
    * @param firstTenantId 0 if no restore is unfinished
+   * @param sendsRenewals whether the command of the unfinished restore does
    */
   record RestoresRow(
       List<StreamOrigin> origins,
@@ -172,7 +173,8 @@ public sealed interface Row
       long epoch,
       int firstTenantId,
       int lastTenantId,
-      boolean isPartlyDiscarded)
+      boolean isPartlyDiscarded,
+      boolean sendsRenewals)
       implements Row {
     public boolean isRestoringTenant(int tenantId) {
       return firstTenantId != 0 && tenantId >= firstTenantId && tenantId <= lastTenantId;

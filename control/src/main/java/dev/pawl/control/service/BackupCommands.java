@@ -111,7 +111,8 @@ final class BackupCommands {
             restores.epoch(),
             firstTenantId,
             lastTenantId,
-            false));
+            false,
+            request.sendsRenewals()));
     return new RestoreIds(firstTenantId, firstStreamIds);
   }
 
@@ -225,7 +226,7 @@ final class BackupCommands {
     RestoresRow restores = catalog.getRestores();
     long epoch = Math.max(restores.epoch() + 1, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
     transaction.put(
-        new RestoresRow(restores.origins(), catalog.getLastStreamId(), epoch, 0, 0, false));
+        new RestoresRow(restores.origins(), catalog.getLastStreamId(), epoch, 0, 0, false, false));
     return new Done();
   }
 

@@ -182,8 +182,8 @@ public final class CatalogService {
       case AbortRollout abort -> changeModule(attempt, abort, command);
       case SetNodeAddress move -> setNodeAddress(attempt, move, command);
       case AddNodes add -> addNodes(attempt, add.nodes(), command);
-      case BeginRestore begin -> {
-        unfinishedRestore.onBegin(begin.sendsRenewals());
+      case BeginRestore _ -> {
+        unfinishedRestore.onRequest();
         restoreAdmission.onRestoreBegun();
         changes.execute(attempt, command);
       }

@@ -25,18 +25,12 @@ final class UnfinishedRestore {
 
   private final CatalogWriter writer;
   private long silenceMillis;
-  private long maxSilenceMillis = MAX_SILENCE_MILLIS;
   private boolean areStreamsDiscarded;
 
   /** Watches for one term of the catalog's leader. */
   UnfinishedRestore(CatalogWriter writer, Timers timers) {
     this.writer = writer;
     timers.repeatWhile(POLL_INTERVAL_MILLIS, writer::isOpen, this::discardIfSilent);
-  }
-
-  void onBegin(boolean sendsRenewals) {
-    maxSilenceMillis = sendsRenewals ? MAX_SILENCE_MILLIS : MAX_SILENCE_WITHOUT_RENEWALS_MILLIS;
-    onRequest();
   }
 
   void onRequest() {
@@ -46,9 +40,12 @@ final class UnfinishedRestore {
 
   private void discardIfSilent() {
     silenceMillis += POLL_INTERVAL_MILLIS;
+    RestoresRow restores = writer.getCatalog().getRestores();
+    long maxSilenceMillis =
+        restores.sendsRenewals() ? MAX_SILENCE_MILLIS : MAX_SILENCE_WITHOUT_RENEWALS_MILLIS;
     if (silenceMillis >= maxSilenceMillis
         && !areStreamsDiscarded
-        && writer.getCatalog().getRestores().firstTenantId() != 0
+        && restores.firstTenantId() != 0
         && writer.getCatalog().isEnabled(ClusterFeature.ATOMIC_RESTORE)
         && writer.hasCapacity()) {
       writer.update(transaction -> areStreamsDiscarded = discardStreams(transaction, PART_BYTES));
@@ -82,7 +79,7 @@ final class UnfinishedRestore {
     if (isComplete) {
       transaction.put(
           new RestoresRow(
-              restores.origins(), restores.finishedStreamId(), restores.epoch(), 0, 0, false));
+              restores.origins(), restores.finishedStreamId(), restores.epoch(), 0, 0, false, false));
     }
     return isComplete;
   }
@@ -98,7 +95,8 @@ final class UnfinishedRestore {
             restores.epoch(),
             restores.firstTenantId(),
             restores.lastTenantId(),
-            true));
+            true,
+            restores.sendsRenewals()));
     return deleteRows(
             transaction,
             listTenants(catalog).stream().flatMap(tenant -> catalog.getStreams(tenant).stream()),

@@ -211,6 +211,20 @@ class CatalogServiceTest {
   }
 
   @Test
+  void restoreOfACommandWithoutRenewalsMayTakeMinutesAfterAFailover() {
+    var tenant = new CatalogBackup.SavedTenant(1, "restored", Quotas.DEFAULT, List.of());
+    var ids =
+        cluster.callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of(), false));
+
+    cluster.kill(cluster.getCatalogLeaderId());
+    cluster.events.runFor(120_000);
+
+    cluster.callCatalog(new CatalogRequest.FinishRestore(ids.firstTenantId(), null));
+    assertThat(cluster.callCatalog(new CatalogRequest.ExportCatalog()).tenants())
+        .anyMatch(saved -> saved.name().equals("restored"));
+  }
+
+  @Test
   void unavailablePartitionAbortsAReplacementAndLeavesARemovalUnconfirmed() {
     TestCluster large = TestCluster.createHealthy(5, 30);
     large.callCatalog(new CreateTenant("acme"));
