@@ -83,7 +83,8 @@ final class ItemTranslator {
               new SavedBody(
                   streamId,
                   item.isDeadLetter(),
-                  ids.moduleIds().getOrDefault(item.moduleId(), 0),
+                  item.moduleId() == SavedBody.REMOVED_MODULE_ID
+ ? item.moduleId() : ids.moduleIds().getOrDefault(item.moduleId(), 0),
                   item.key(),
                   item.body()),
               partitioner.getPartition(streamId, item.key()));

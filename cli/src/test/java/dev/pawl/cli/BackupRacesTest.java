@@ -197,6 +197,30 @@ class BackupRacesTest {
   }
 
   @Test
+  void restoredDeadLetterRunsAfterAResetButNotInAResetNamesake() throws IOException {
+    String script = writeFile("counter.js", COUNTER);
+    for (String stream : List.of("acme/removed", "acme/reset")) {
+      deploy(stream + "/m", "export function onMessage(m, c) { throw new Error('trap'); }");
+      send(stream);
+    }
+    run("module", "remove", "acme/removed/m");
+    deploy("acme/removed/m", COUNTER);
+    run("module", "deploy", "acme/removed/m", script, "--reset-state");
+    run("module", "deploy", "acme/reset/m", script, "--reset-state");
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      String id = backups.createBackup(access, false).id();
+      run("tenant", "remove", "acme");
+      backups.restoreBackup(access, id, null);
+    }
+
+    run("dead-letter", "resubmit", "acme/reset", "--all");
+    tryRun("dead-letter", "resubmit", "acme/removed", "--all");
+    assertThat(countInstances("acme/reset/m")).isOne();
+    assertThat(countInstances("acme/removed/m")).isZero();
+  }
+
+  @Test
   void olderReleasesNeverGetAModuleOfClusterVersion3() throws IOException {
     String id = backups.createBackup(access, false).id();
     stopCluster();

@@ -67,7 +67,10 @@ public sealed interface BackupItem {
 
   /** An output or a dead letter, with its stored body. Only the latter has a {@code moduleId}. */
   record SavedBody(int streamId, boolean isDeadLetter, int moduleId, byte[] key, byte[] body)
-      implements BackupItem {}
+      implements BackupItem {
+    /** Stands for a removed module whose name another has taken. A restore keeps this id. */
+    public static final int REMOVED_MODULE_ID = Integer.MAX_VALUE;
+  }
 
   /** A message in an outbox. A restore gives it a new sequence and destination partition. */
   record SavedForward(

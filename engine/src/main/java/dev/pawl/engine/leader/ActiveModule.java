@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.guest.LostModule;
 import dev.pawl.engine.log.Slice;
@@ -144,7 +145,8 @@ final class ActiveModule {
     if (moduleId == Retained.UNKNOWN_MODULE_ID) {
       return version >= first.number() && timeMillis < first.deployedAtMillis();
     }
-    return moduleId != id && (version >= first.number() || moduleId < definition.firstId());
+    return moduleId == SavedBody.REMOVED_MODULE_ID
+        || (moduleId != id && (version >= first.number() || moduleId < definition.firstId()));
   }
 
   /** Reads the objects that lead to the current code, to bring them into the CPU cache. */

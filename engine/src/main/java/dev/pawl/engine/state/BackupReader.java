@@ -3,6 +3,8 @@ package dev.pawl.engine.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Definitions;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;
@@ -38,10 +40,12 @@ public final class BackupReader {
   private final Map<Integer, Released> releasedByStreamId = new HashMap<>();
 
   private final ErasureFilter erasures;
+  private final Definitions definitions;
   private final IntBinaryOperator resolveVersion;
 
   /** {@code resolveVersion} maps a module's id and an instance's version to the one to save. */
-  public BackupReader(PartitionState state, IntBinaryOperator resolveVersion) {
+  public BackupReader(PartitionState state, Definitions definitions, IntBinaryOperator resolveVersion) {
+    this.definitions = definitions;
     this.resolveVersion = resolveVersion;
     erasures = state.getErasures().getFilter();
     for (StreamState stream : state.getStreams().list()) {
@@ -144,9 +148,21 @@ public final class BackupReader {
     byte[] body = requireNonNull(store.get(Table.RETAINED_BODIES.createKey(entry.sequence)));
     String key = RetainedBodies.decodeKey(body);
     if (!erasures.isErased(entry, key)) {
+      if (moduleId != Retained.UNKNOWN_MODULE_ID && isOfRemovedModule(entry, moduleId, body)) {
+        moduleId = SavedBody.REMOVED_MODULE_ID;
+      }
       items.add(
           new SavedBody(entry.streamId, entry.isDeadLetter, moduleId, key.getBytes(UTF_8), body));
     }
     return key.length() + body.length;
+  }
+
+  /** A restore replaces the ids, after which their order no longer shows this. */
+  private boolean isOfRemovedModule(Retained deadLetter, int moduleId, byte[] body) {
+    StreamDefinition stream = definitions.findStream(deadLetter.streamId);
+    return stream != null
+        && stream.modules().stream()
+            .filter(module -> moduleId < module.firstId())
+            .anyMatch(module -> module.name().equals(RetainedBodies.decodeDeadLetter(body).module()));
   }
 }
