@@ -196,7 +196,7 @@ final class Api {
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
-            Route.of("POST", "/v1/change-ids", bindAdmin(CatalogEndpoints::createChangeId))
+            Route.of("POST", "/v1/change-ids", bindAdmin(this::createChangeId))
                 .allowRepeat(),
             Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants, CATALOG_BYTES)),
             Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
@@ -476,6 +476,22 @@ final class Api {
                 () -> handler.handle(exchange, client.getAdmin(exchange))));
   }
 
+  /** A catalog leader of an earlier release would let a delayed change act on a newer version. */
+  private FullHttpResponse createChangeId(Exchange exchange, Admin admin) throws IOException {
+    if (!isEnabled(ClusterFeature.TARGET_CHECKS)) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "a change_id needs cluster version %d; upgrade every node, and check max-cluster-version"
+              .formatted(ClusterFeature.TARGET_CHECKS.getVersion()));
+    }
+    return CatalogEndpoints.createChangeId(exchange, admin);
+  }
+
+  private boolean isEnabled(ClusterFeature feature) {
+    Definitions definitions = node.findDefinitions();
+    return definitions != null && definitions.isEnabled(feature);
+  }
+
   /** Binds a change to a stream that an {@code Idempotency-Key} keeps from running twice. */
   private Route.Handler bindOnce(AdminHandler handler) {
     return bindAdmin(
@@ -483,13 +499,12 @@ final class Api {
           if (!exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)) {
             return handler.handle(exchange, admin);
           }
-          Definitions definitions = node.findDefinitions();
           FullHttpResponse response =
               admin.applyOnce(
                   exchange.getPathParameter("tenant"),
                   exchange.getPathParameter("stream"),
                   exchange.computeDigest(),
-                  definitions != null && definitions.isEnabled(ClusterFeature.RECORDED_COMPLETIONS),
+                  isEnabled(ClusterFeature.RECORDED_COMPLETIONS),
                   () -> {
                     try {
                       return handler.handle(exchange, admin);
