@@ -5,6 +5,5 @@
 - **Cause:** A restore copies the backup as it is, and applies no later erasure or revocation.
 - **Fix, for tokens:** From cluster version 3, the catalog remembers the last 1,000 revoked tokens of each tenant name, also for 4,000 removed tenants, and a restore omits them.
 - **No fix, in another cluster:** Its only input is the backup, whose bytes are the same whether or not a revocation or erasure followed.
-- **Not fixed, for keys in the same cluster:** The cluster would have to keep every erased key, or a hash that a list of plates reverses, for as long as any backup might exist. That breaks ERA-2 and ERA-3,
-  by which nothing of the key stays in the nodes' files. No code was tried.
+- **No fix is possible for keys in the same cluster.** Take a backup with keys A and B. One execution erases A, and another erases B; both then remove the tenant. By ERA-2 and ERA-3, nothing of either key stays in the nodes' files, so the restore has the same inputs in both, and must omit A in one and B in the other. Any record that tells them apart, such as a hash, also reveals the erased key to someone with a list of plates.
 - **Test:** `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`. `restoreIntoTheSameClusterOmitsAnErasedKey` is expected to fail.
