@@ -177,9 +177,23 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     return this::read;
   }
 
+  /** Makes no copy, so a test must not flush while it reads the snapshot. */
   @Override
   public SnapshotSource openSnapshot() {
-    throw new UnsupportedOperationException("backups are tested on the real store");
+    return new SnapshotSource() {
+      @Override
+      public <T> void read(Function<View, T> query, Consumer<T> callback) {
+        FakeReplica.this.read(query, callback);
+      }
+
+      @Override
+      public void readChunk(int maxBytes, Consumer<List<KeyValue>> callback) {
+        throw new UnsupportedOperationException("transfers are tested on the real store");
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   private <T> void read(Function<StoreReader.View, T> query, Consumer<T> callback) {

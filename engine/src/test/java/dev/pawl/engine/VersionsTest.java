@@ -3,6 +3,13 @@ package dev.pawl.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import dev.pawl.protocol.PartitionRequest.ReadCut;
+import dev.pawl.protocol.PartitionRequest.BackupPage;
+import dev.pawl.protocol.PartitionRequest.PauseForwarding;
+import dev.pawl.protocol.PartitionRequest.TakeCut;
+import dev.pawl.protocol.BackupItem.SavedInstance;
+import dev.pawl.protocol.BackupItem;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
 import dev.pawl.engine.log.RecordType;
@@ -213,6 +220,31 @@ class VersionsTest {
     assertThat(fixture.send(1, "hot", "append c")).isEqualTo("APPLIED");
 
     assertThat(fixture.getState("hot")).as("state after the loss").isEqualTo("abc");
+  }
+
+  @Test
+  void backupSavesAnInstanceOfALostConfigurationChangeUnderARetainedVersion() {
+    fixture.changeCatalog(
+        catalog -> catalog.addVersion(1, number -> createVersion(number, "log same", 1)));
+    fixture.send(1, "hot", "append b");
+    fixture.changeCatalog(catalog -> catalog.loseCurrentVersion(1));
+
+    long cutRequestId = fixture.submitCall(new TakeCut(7, fixture.call(new PauseForwarding(7))));
+    fixture.runTurns(5);
+    fixture.flush();
+    fixture.await(cutRequestId);
+    List<BackupItem> items = new ArrayList<>();
+    byte[] pageToken = new byte[0];
+    do {
+      BackupPage page = fixture.call(new ReadCut(7, pageToken));
+      items.addAll(BackupItem.decodeAll(page.items()));
+      pageToken = page.nextPageToken();
+    } while (pageToken.length > 0);
+
+    assertThat(items)
+        .filteredOn(SavedInstance.class::isInstance)
+        .map(item -> ((SavedInstance) item).version())
+        .containsExactly(1, 1);
   }
 
   @Test
