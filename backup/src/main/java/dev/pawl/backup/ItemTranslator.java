@@ -84,7 +84,8 @@ final class ItemTranslator {
                   streamId,
                   item.isDeadLetter(),
                   item.moduleId() == SavedBody.REMOVED_MODULE_ID
- ? item.moduleId() : ids.moduleIds().getOrDefault(item.moduleId(), 0),
+                      ? item.moduleId()
+                      : ids.moduleIds().getOrDefault(item.moduleId(), 0),
                   item.key(),
                   item.body()),
               partitioner.getPartition(streamId, item.key()));

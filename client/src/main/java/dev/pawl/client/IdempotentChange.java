@@ -3,7 +3,6 @@ package dev.pawl.client;
 import static dev.pawl.client.PawlClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Predicate;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
@@ -17,6 +16,7 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,11 @@ record IdempotentChange(PawlClient client, String idempotencyKey, String secret)
 
   /** See {@link Admin#applyOnce}. The steps have no identity, so a repeat runs none of them. */
   <R> @Nullable R applySteps(
-      int streamId, byte[] arguments, boolean recordsCompletion, Supplier<R> steps, Predicate<R> isComplete) {
+      int streamId,
+      byte[] arguments,
+      boolean recordsCompletion,
+      Supplier<R> steps,
+      Predicate<R> isComplete) {
     int partition =
         client.getRouting().partitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
     RecordCompletion completion = new RecordCompletion(streamId);

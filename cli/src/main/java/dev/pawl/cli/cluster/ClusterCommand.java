@@ -2,7 +2,6 @@ package dev.pawl.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import picocli.CommandLine.ParameterException;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
@@ -21,6 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 

@@ -97,7 +97,9 @@ class ClusterCommandsTest {
   void statusNamesThePipelinesAfterAnAcceptedLoss(@TempDir Path files) throws IOException {
     runPawl("cluster up --data-dir DIR --partitions 2" + SMALL_NODES);
     runPawl("tenant create acme --data-dir DIR");
-    Path counter = Files.writeString(files.resolve("c.js"), "export function onMessage(m, c) { c.state.count = 1; }");
+    Path counter =
+        Files.writeString(
+            files.resolve("c.js"), "export function onMessage(m, c) { c.state.count = 1; }");
     Path relay =
         Files.writeString(
             files.resolve("r.js"), "export function onMessage(m, c) { c.send('b', 'k', 'x'); }");

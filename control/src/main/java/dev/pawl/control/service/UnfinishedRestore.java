@@ -79,7 +79,13 @@ final class UnfinishedRestore {
     if (isComplete) {
       transaction.put(
           new RestoresRow(
-              restores.origins(), restores.finishedStreamId(), restores.epoch(), 0, 0, false, false));
+              restores.origins(),
+              restores.finishedStreamId(),
+              restores.epoch(),
+              0,
+              0,
+              false,
+              false));
     }
     return isComplete;
   }

@@ -1,10 +1,10 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.guest.LostModule;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Retained;
+import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.sandbox.GuestModule;

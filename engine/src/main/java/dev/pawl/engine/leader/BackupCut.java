@@ -54,7 +54,11 @@ public final class BackupCut {
 
   public void onCollecting() {
     if (onTaken != null) {
-      reader = new BackupReader(state, loop.directory().getDefinitions(), LostVersions.createResolver(state, loop.directory()));
+      reader =
+          new BackupReader(
+              state,
+              loop.directory().getDefinitions(),
+              LostVersions.createResolver(state, loop.directory()));
     }
   }
 

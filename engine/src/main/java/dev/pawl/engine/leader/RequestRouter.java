@@ -1,6 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.protocol.PartitionRequest.ListPipelines;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
@@ -30,6 +29,7 @@ import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.ListPipelines;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;

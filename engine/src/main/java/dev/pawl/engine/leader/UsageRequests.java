@@ -1,7 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.protocol.PartitionRequest.Pipelines;
-import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
@@ -15,6 +13,8 @@ import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.ModuleUsage;
 import dev.pawl.protocol.PartitionRequest.ModuleUsages;
+import dev.pawl.protocol.PartitionRequest.Pipeline;
+import dev.pawl.protocol.PartitionRequest.Pipelines;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Totals;

@@ -3,15 +3,15 @@ package dev.pawl.engine.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.Definitions;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedSequences;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.PartitionRequest.BackupPage;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
@@ -44,7 +44,8 @@ public final class BackupReader {
   private final IntBinaryOperator resolveVersion;
 
   /** {@code resolveVersion} maps a module's id and an instance's version to the one to save. */
-  public BackupReader(PartitionState state, Definitions definitions, IntBinaryOperator resolveVersion) {
+  public BackupReader(
+      PartitionState state, Definitions definitions, IntBinaryOperator resolveVersion) {
     this.definitions = definitions;
     this.resolveVersion = resolveVersion;
     erasures = state.getErasures().getFilter();
@@ -163,6 +164,7 @@ public final class BackupReader {
     return stream != null
         && stream.modules().stream()
             .filter(module -> moduleId < module.firstId())
-            .anyMatch(module -> module.name().equals(RetainedBodies.decodeDeadLetter(body).module()));
+            .anyMatch(
+                module -> module.name().equals(RetainedBodies.decodeDeadLetter(body).module()));
   }
 }

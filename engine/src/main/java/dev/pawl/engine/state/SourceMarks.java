@@ -1,12 +1,12 @@
 package dev.pawl.engine.state;
 
-import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedForwardMark;
 import dev.pawl.protocol.BackupItem.SavedMark;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.WriteBatch;

@@ -196,8 +196,7 @@ final class Api {
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
-            Route.of("POST", "/v1/change-ids", bindAdmin(this::createChangeId))
-                .allowRepeat(),
+            Route.of("POST", "/v1/change-ids", bindAdmin(this::createChangeId)).allowRepeat(),
             Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants, CATALOG_BYTES)),
             Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
             Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
