@@ -180,6 +180,10 @@ static bool record_activity(State *state, uint32_t time, uint32_t meters, bool i
   if (since_previous <= MAX_MERGE_SECONDS && next[-1].is_driving == is_moving) {
     next[-1].end_seconds = time;
     next[-1].end_meters = meters;
+    /* A span that adjoins one of its kind may have begun with wrong times, and so with their odometer. */
+    if (get_gap_before(state, index - 1) <= MAX_MERGE_SECONDS && next[-2].is_driving == is_moving) {
+      next[-1].start_meters = next[-2].end_meters;
+    }
     /* A span that this report contradicts had wrong times. */
     if (until_next <= 0 && next->end_seconds == time) {
       remove_span(state, index);

@@ -110,6 +110,9 @@ function recordActivity(spans, time, meters, isDriving) {
   if (sincePrevious <= MAX_MERGE_SECONDS && previous[IS_DRIVING] === isDriving) {
     previous[END] = time;
     previous[END_METERS] = meters;
+    if (getGapBefore(spans, index - 1) <= MAX_MERGE_SECONDS && spans[index - 2][IS_DRIVING] === isDriving) {
+      previous[START_METERS] = spans[index - 2][END_METERS];
+    }
     // A span that this report contradicts had wrong times.
     if (next?.[END] === time) spans.splice(index, 1);
     else if (untilNext <= 0) next[START] = time + 1;

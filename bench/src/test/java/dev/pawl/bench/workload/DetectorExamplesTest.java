@@ -478,6 +478,14 @@ class DetectorExamplesTest {
     assertThat(getAlerts(DRIVER_FATIGUE, trip.shiftTime(130, 3, 7_207))).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 6703", "1, 6797", "2, 6703", "3, 6797"})
+  void wrongTimesBeforeAShortBreakDoNotLengthenIt(int count, int offsetSeconds) throws Exception {
+    Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(6).park(360, 60);
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip.shiftTime(100, count, offsetSeconds)))
+        .hasSize(1);
+  }
+
   @Test
   void consecutiveWrongTimesInsideASilentBreakDoNotEndIt() throws Exception {
     Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(12).shiftTime(150, 2, 7_200);

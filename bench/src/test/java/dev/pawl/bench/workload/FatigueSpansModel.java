@@ -79,6 +79,10 @@ final class FatigueSpansModel {
         && previous.isDriving == isDriving
         && reading.seconds - previous.end.seconds <= MAX_MERGE_SECONDS) {
       previous.end = reading;
+      if (getGapAfter(index - 2) <= MAX_MERGE_SECONDS
+          && spans.get(index - 2).isDriving == isDriving) {
+        previous.start = new Reading(previous.start.seconds, spans.get(index - 2).end.meters);
+      }
       if (isInsideNext) {
         next.start = new Reading(reading.seconds + 1, next.start.meters);
         spans.removeIf(span -> span.getSeconds() < 0);
