@@ -142,7 +142,7 @@ static bool is_backlog(const State *state, Fix fix) {
   double step_seconds = get_seconds(&state->last_step);
   double step_count = get_seconds(gap) / step_seconds;
   if (seconds_into_gap == step_seconds && __builtin_trunc(step_count) == step_count) return true;
-  return (seconds_into_gap <= get_max_step_seconds(state) || seconds_into_gap <= state->newest.time_seconds - gap->end.time_seconds) &&
+  return (is_just_before(state, gap->start, fix) || seconds_into_gap <= state->newest.time_seconds - gap->end.time_seconds) &&
          get_meters(gap->start, fix) + POSITION_NOISE_METERS < get_meters(state->newest, fix);
 }
 

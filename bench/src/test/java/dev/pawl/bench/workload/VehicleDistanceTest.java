@@ -180,6 +180,25 @@ class VehicleDistanceTest {
   }
 
   @Test
+  void backlogAfterAShortStepIsInserted() throws Exception {
+    List<String> payloads = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      // The trip returns to within 1 km of its start. Only its first step takes 10 s.
+      double angle = index * 2 * Math.PI / 62;
+      payloads.add(
+          "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":%s}"
+              .formatted(
+                  1_709_250_000L + (index == 0 ? 20 : 30L * index),
+                  1 + 0.01 * Math.sin(angle),
+                  1 + 0.01 * Math.cos(angle)));
+    }
+    String expected = run(payloads).getLast();
+
+    Collections.rotate(payloads.subList(2, 60), 1);
+    assertThat(run(payloads).getLast()).as("distance with the backlog").isEqualTo(expected);
+  }
+
+  @Test
   void liveRowAfterOneWrongTimeAndShortStepsIsNoBacklog() throws Exception {
     assertTripMeters(
         0,
