@@ -37,8 +37,8 @@ record Checkpoint(
     long historyId,
     List<Long> epochEnds) {
   /**
-   * The {@code historyId} of an offset that an operator set before the partition's first
-   * checkpoint, so that no history can have lost a record. No history has this id.
+   * The {@code historyId} of a partition of which no record has been sent, so that no history can
+   * have lost one. No history has this id.
    */
   static final long ANY_HISTORY_ID = 999_999_999_999_999_999L;
 

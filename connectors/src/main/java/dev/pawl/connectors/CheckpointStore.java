@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * can only report a loss that did not happen. The source's thread calls it.
  *
  * <pre>
- * GROUP/TOPIC/PARTITION: POSITION METADATA       the copy of a checkpoint
+ * GROUP/TOPIC/PARTITION: +POSITION METADATA      the copy of a checkpoint
  * GROUP/TOPIC/start:     TOPIC_ID OFFSET...      each partition's first offset at the first start
  * GROUP/TOPIC/loss-PARTITION: OLD_ID NEW_ID      the change of history that an error has reported
  * </pre>
@@ -43,6 +44,10 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
+
+  /** Build b222fc28 stores no bindings. It parses this sign of a copy, but never writes it. */
+  private static final String BOUND_COPY_PREFIX = "+";
+
   private static final int MAX_REPLICA_COUNT = 3;
   private static final int MAX_NAME_LENGTH = 200;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
@@ -80,7 +85,7 @@ final class CheckpointStore implements AutoCloseable {
     int brokerCount = KafkaCluster.await(admin.describeCluster().nodes()).size();
     copyTopic.createIfMissing(
         admin, Math.min(MAX_REPLICA_COUNT, brokerCount), /* minInSyncReplicaCount= */ 1);
-    producer = kafka.createProducer(Map.of());
+    producer = copyTopic.createProducer();
   }
 
   /** Returns where to read each partition from, or fails if a record before that may be unread. */
@@ -103,30 +108,35 @@ final class CheckpointStore implements AutoCloseable {
     return checkpoints;
   }
 
-  /** Opens the bindings of {@code partitions}, which this member must own. */
-  Map<TopicPartition, StreamBindings> loadBindings(Collection<TopicPartition> partitions) {
+  /** Opens the bindings for the result of {@link #load}, whose partitions this member must own. */
+  Map<TopicPartition, StreamBindings> loadBindings(Map<TopicPartition, Checkpoint> checkpoints) {
+    Map<String, String> values = checkpoints.isEmpty() ? Map.of() : copyTopic.readValues();
     Map<String, Map<String, String>> valuesByPrefix = new HashMap<>();
-    if (!partitions.isEmpty()) {
-      copyTopic
-          .readValues()
-          .forEach(
-              (key, value) -> {
-                int prefixLength = key.lastIndexOf(' ') + 1;
-                valuesByPrefix
-                    .computeIfAbsent(key.substring(0, prefixLength), _ -> new HashMap<>())
-                    .put(key.substring(prefixLength), value);
-              });
-    }
+    values.forEach(
+        (key, value) -> {
+          int prefixLength = key.lastIndexOf(' ') + 1;
+          valuesByPrefix
+              .computeIfAbsent(key.substring(0, prefixLength), _ -> new HashMap<>())
+              .put(key.substring(prefixLength), value);
+        });
     Map<TopicPartition, StreamBindings> bindings = new HashMap<>();
-    for (TopicPartition partition : partitions) {
-      String prefix = topicId + " " + partition.partition() + " " + group + " ";
-      bindings.put(
-          partition,
-          new StreamBindings(
-              valuesByPrefix.getOrDefault(prefix, Map.of()),
-              (key, value) -> producer.send(copyTopic.createRecord(prefix + key, value)),
-              () -> fetchEndPosition(partition)));
-    }
+    checkpoints.forEach(
+        (partition, checkpoint) -> {
+          String copy = values.get(createKey(partition.partition()));
+          // Release 0.1.0 wrote no copies.
+          boolean followsUnboundOwner =
+              copy == null
+                  ? checkpoint.historyId() != Checkpoint.ANY_HISTORY_ID
+                  : !copy.startsWith(BOUND_COPY_PREFIX);
+          String prefix = topicId + " " + partition.partition() + " " + group + " ";
+          bindings.put(
+              partition,
+              new StreamBindings(
+                  valuesByPrefix.getOrDefault(prefix, Map.of()),
+                  followsUnboundOwner,
+                  (key, value) -> producer.send(copyTopic.createRecord(prefix + key, value)),
+                  () -> fetchEndPosition(partition)));
+        });
     return bindings;
   }
 
@@ -161,6 +171,12 @@ final class CheckpointStore implements AutoCloseable {
     sendCopy(partition, checkpoint);
     String text = checkpoint.historyId() + " " + newHistoryId;
     KafkaCluster.await(producer.send(copyTopic.createRecord(createLossKey(partition), text)));
+  }
+
+  /** Returns once Kafka has the copy of {@code checkpoint}. */
+  void saveCopy(TopicPartition partition, Checkpoint checkpoint) {
+    sentCopies.remove(partition);
+    KafkaCluster.await(producer.send(createCopy(partition, checkpoint)));
   }
 
   /** Waits for the group's commit, but not for the copies. */
@@ -209,10 +225,7 @@ final class CheckpointStore implements AutoCloseable {
     long startOffset = log.fetchStartOffset();
     if (resetOffset != null) {
       Checkpoint reset = last.resetTo(log.fetchPosition(resetOffset.offset()));
-      if (copy == null) {
-        return reset.withHistoryId(Checkpoint.ANY_HISTORY_ID);
-      }
-      if (resetOffset.offset() > Math.max(startOffset, reset.firstOffset())) {
+      if (copy == null || resetOffset.offset() > Math.max(startOffset, reset.firstOffset())) {
         return reset;
       }
       // A reset past expired records may answer only their error, so it needs its own report.
@@ -222,6 +235,10 @@ final class CheckpointStore implements AutoCloseable {
     }
     if (last.getOffset() < startOffset) {
       throw PartitionProgress.createExpiryError(group, partition, last.getOffset(), startOffset);
+    }
+    // Kafka can validate only the position that a consumer seeks, which the rewind replaces.
+    if (Math.max(last.firstOffset(), startOffset) > 0 && !log.hasPosition(last.position())) {
+      last = PartitionProgress.validateCheckpoint(group, log, last, startOffset);
     }
     // The marks and the bindings decide what is a duplicate.
     return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()), log);
@@ -286,7 +303,12 @@ final class CheckpointStore implements AutoCloseable {
     int index = partition.partition() + 1;
     long offset = index < fields.length ? Long.parseLong(fields[index]) : 0;
     return new Checkpoint(
-        fields[0], LogPosition.of(LogPosition.NO_EPOCH, offset), offset, offset > 0, 0, List.of());
+        fields[0],
+        LogPosition.of(LogPosition.NO_EPOCH, offset),
+        offset,
+        offset > 0,
+        Checkpoint.ANY_HISTORY_ID,
+        List.of());
   }
 
   private static Checkpoint parseCopy(String text) {
@@ -299,9 +321,8 @@ final class CheckpointStore implements AutoCloseable {
     if (checkpoint.equals(sentCopies.put(partition, checkpoint))) {
       return;
     }
-    String text = checkpoint.position() + " " + checkpoint.toKafkaOffset().metadata();
     producer.send(
-        copyTopic.createRecord(createKey(partition.partition()), text),
+        createCopy(partition, checkpoint),
         (_, error) -> {
           if (error != null && sentCopies.remove(partition, checkpoint)) {
             LOG.warn(
@@ -311,6 +332,13 @@ final class CheckpointStore implements AutoCloseable {
                 error.toString());
           }
         });
+  }
+
+  private ProducerRecord<byte[], byte[]> createCopy(
+      TopicPartition partition, Checkpoint checkpoint) {
+    return copyTopic.createRecord(
+        createKey(partition.partition()),
+        BOUND_COPY_PREFIX + checkpoint.position() + " " + checkpoint.toKafkaOffset().metadata());
   }
 
   private String createKey(Object suffix) {

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -28,6 +29,12 @@ import org.apache.kafka.common.errors.TopicExistsException;
 final class CompactedTopic {
   private static final String BARRIER_KEY = "barrier";
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * A producer leaves a deposed leader only after a request's timeout, and may need several. Its
+   * retries are idempotent, so a slow write still completes within {@code delivery.timeout.ms}.
+   */
+  private static final int DEFAULT_REQUEST_TIMEOUT_MILLIS = 2000;
 
   /** The active segment is never compacted, so its size bounds a read of the topic. */
   private static final int SEGMENT_BYTES = 16 << 20;
@@ -62,6 +69,13 @@ final class CompactedTopic {
     } catch (TopicExistsException _) {
       // Another process has created it.
     }
+  }
+
+  /** Returns a producer for writes that other work waits for. */
+  Producer<byte[], byte[]> createProducer() {
+    String name = ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG;
+    return kafka.createProducer(
+        Map.of(name, kafka.properties().getOrDefault(name, DEFAULT_REQUEST_TIMEOUT_MILLIS)));
   }
 
   ProducerRecord<byte[], byte[]> createRecord(String key, String value) {

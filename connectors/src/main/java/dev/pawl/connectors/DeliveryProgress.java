@@ -36,6 +36,10 @@ record DeliveryProgress(Bounds defaultBounds, Map<Route, Bounds> boundsByRoute) 
       return settledEnd + "," + unknownEnd;
     }
 
+    long getMaxEnd() {
+      return Math.max(settledEnd, unknownEnd);
+    }
+
     Bounds mergeWith(Bounds other) {
       return new Bounds(
           Math.max(settledEnd, other.settledEnd), Math.max(unknownEnd, other.unknownEnd));
@@ -60,6 +64,10 @@ record DeliveryProgress(Bounds defaultBounds, Map<Route, Bounds> boundsByRoute) 
 
   Bounds getBounds(Route route) {
     return boundsByRoute.getOrDefault(route, defaultBounds);
+  }
+
+  long getMaxEnd() {
+    return boundsByRoute.values().stream().reduce(defaultBounds, Bounds::mergeWith).getMaxEnd();
   }
 
   DeliveryProgress mergeWith(DeliveryProgress other) {

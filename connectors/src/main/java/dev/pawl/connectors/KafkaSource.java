@@ -65,8 +65,16 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private final CheckpointStore checkpoints;
   private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
+  private PeriodicRequest<Streams> streamListing = new PeriodicRequest<>(this::listStreams);
+
   /** Whether a partition has passed to another member without a commit. */
   private boolean hasLostPartition;
+
+  /**
+   * Is set from a commit that failed until one succeeds. Another member may own the partitions, and
+   * this one would deliver under outdated bindings.
+   */
+  private boolean mayBeExpelled;
 
   private KafkaSource(
       Options options,
@@ -116,7 +124,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
     try {
       Map<TopicPartition, Checkpoint> loaded = checkpoints.load(partitions);
       checkpoints
-          .loadBindings(partitions)
+          .loadBindings(loaded)
           .forEach(
               (partition, bindings) ->
                   startPartition(partition, requireNonNull(loaded.get(partition)), bindings));
@@ -124,6 +132,8 @@ final class KafkaSource implements ConsumerRebalanceListener {
       // pollRecords would take this for a revoked partition's error, and never start the others.
       throw new KafkaException("cannot load the offsets of " + partitions, e);
     }
+    // An earlier reply may be older than what the last owner delivered.
+    streamListing = new PeriodicRequest<>(this::listStreams);
     LOG.info("Source {} was assigned {}", options.name(), partitions);
   }
 
@@ -149,23 +159,26 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private void consumeUntil(BooleanSupplier isStopping) {
     consumer.subscribe(List.of(options.topic()), this);
     HistoryMonitor history = new HistoryMonitor(context.client());
-    PeriodicRequest<Streams> streams = new PeriodicRequest<>(this::listStreams);
     long committedAtNanos = System.nanoTime();
     try {
       while (!isStopping.getAsBoolean()) {
         pollRecords();
         history.pollHistoryId().ifPresent(this::checkHistory);
-        forEachBuffer(this::advancePartition);
+        if (!mayBeExpelled) {
+          forEachBuffer(this::advancePartition);
+        }
         // Each partition can exceed its share by one poll.
-        if (buffers.values().stream().mapToLong(PartitionBuffer::getBufferedBytes).sum()
-            >= options.bufferBytes() + MAX_EXCESS_BYTES) {
+        if (mayBeExpelled
+            || buffers.values().stream().mapToLong(PartitionBuffer::getBufferedBytes).sum()
+                >= options.bufferBytes() + MAX_EXCESS_BYTES) {
           consumer.pause(buffers.keySet());
         }
         context.deadLetters().flush();
         if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
           // An expelled member, whose commit fails, would bind with outdated progress.
           if (trySaveCheckpoints(List.of())) {
-            streams.pollReply().ifPresent(this::bindNewStreams);
+            mayBeExpelled = false;
+            streamListing.pollReply().ifPresent(this::bindNewStreams);
           }
           committedAtNanos = System.nanoTime();
         }
@@ -253,6 +266,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
         progress.findResumeCheckpoint(
             buffer.createCheckpoint(),
             () -> fetchLowestMark(progress.getSourceName()),
+            buffer.getBindings()::fetchMaxDeliveredEnd,
             (latest, historyId) -> {
               // With their copies stored, one more reset accepts the loss in the other partitions
               // too.
@@ -292,7 +306,11 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private void startPartition(
       TopicPartition partition, Checkpoint checkpoint, StreamBindings bindings) {
     PartitionProgress progress =
-        new PartitionProgress(options.name(), new PartitionLog(kafka, partition), checkpoint);
+        new PartitionProgress(
+            options.name(),
+            new PartitionLog(kafka, partition),
+            checkpoint,
+            first -> checkpoints.saveCopy(partition, first));
     // The bounds of a removed stream would skip or reject records before any send could fail.
     context.streamIdsByRoute().clear();
     rereadConsumer.remove(partition);
@@ -330,6 +348,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
       return true;
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
       LOG.warn("Source {} will commit its offsets later: {}", options.name(), e.toString());
+      mayBeExpelled |= !(e instanceof RebalanceInProgressException);
       return false;
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.pawl.connectors.RecordRouter.Destination;
+import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,6 +55,10 @@ final class PartitionBuffer {
 
   PartitionProgress getProgress() {
     return progress;
+  }
+
+  StreamBindings getBindings() {
+    return bindings;
   }
 
   /** Queues the records by which {@link #getProgress} has just advanced, if it has. */
@@ -167,9 +172,7 @@ final class PartitionBuffer {
     if (context.router() instanceof RecordRouter.Fixed && !activeSenders.isEmpty()) {
       StreamSender sender = activeSenders.iterator().next();
       if (!sender.isSending()) {
-        DeliveryProgress.Bounds bounds =
-            bindings.getBounds(sender.getRoute()).mergeWith(sender.getBounds());
-        return Math.max(bounds.settledEnd(), bounds.unknownEnd());
+        return bindings.getBounds(sender.getRoute()).mergeWith(sender.getBounds()).getMaxEnd();
       }
     }
     // After a rewind, the read position is below records that were delivered.
@@ -208,9 +211,11 @@ final class PartitionBuffer {
    */
   void bindNewStreams(Map<Route, StreamDefinition> streams) {
     updateBindings();
+    Partitioner partitioner = context.client().getRouting().partitioner();
     streams.forEach(
         (route, stream) -> {
-          if (stream.isRestored() || !bindings.hasBinding(route)) {
+          if (!bindings.hasBinding(route)
+              || (stream.isRestored() && partitioner.findOrigin(stream.id()) == null)) {
             return;
           }
           // An active sender may still deliver under the earlier binding, and then binds by itself.
@@ -218,7 +223,7 @@ final class PartitionBuffer {
           if (sender == null || !activeSenders.contains(sender)) {
             bindings.tryBindStream(
                 route,
-                context.client().getRouting().partitioner(),
+                partitioner,
                 stream.id(),
                 /* hasMarks= */ false,
                 DeliveryProgress.Bounds.NONE);

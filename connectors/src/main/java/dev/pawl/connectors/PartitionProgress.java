@@ -7,6 +7,8 @@ import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -27,7 +29,8 @@ final class PartitionProgress {
 
   private final String group;
   private final PartitionLog log;
-  private final Checkpoint start;
+  private final Consumer<Checkpoint> firstHistoryListener;
+  private Checkpoint start;
   private final ReadPosition readPosition;
 
   /** Where each earlier leader epoch ended, latest first. */
@@ -35,7 +38,13 @@ final class PartitionProgress {
 
   private long latestHistoryId;
 
-  PartitionProgress(String group, PartitionLog log, Checkpoint checkpoint) {
+  /** {@code firstHistoryListener} must store its checkpoint, which precedes the first send. */
+  PartitionProgress(
+      String group,
+      PartitionLog log,
+      Checkpoint checkpoint,
+      Consumer<Checkpoint> firstHistoryListener) {
+    this.firstHistoryListener = firstHistoryListener;
     this.group = group;
     this.log = log;
     start = checkpoint;
@@ -92,7 +101,10 @@ final class PartitionProgress {
   /** Throws {@link RestartRequiredException} if Pawl may have lost acknowledged records. */
   void checkHistory(long historyId) {
     latestHistoryId = historyId;
-    if (historyId != start.historyId()) {
+    if (start.historyId() == Checkpoint.ANY_HISTORY_ID) {
+      start = start.withHistoryId(historyId);
+      firstHistoryListener.accept(start);
+    } else if (historyId != start.historyId()) {
       throw new RestartRequiredException("a partition of Pawl has a new history epoch");
     }
   }
@@ -127,20 +139,20 @@ final class PartitionProgress {
    * @param latest from {@link #createCheckpoint}
    * @param lowestMark fetches a position up to which Pawl has every record, in a new history. It is
    *     empty if Pawl cannot say yet, and the result then keeps its history id
+   * @param deliveredEnd fetches a position from which on no record was ever delivered. A checkpoint
+   *     can be far before it, or after it if compaction has dropped the first records
    * @param lossListener gets the checkpoint and the new history id before the error that names the
    *     offsets which that history may lack
    */
   Checkpoint findResumeCheckpoint(
       Checkpoint latest,
       Supplier<OptionalLong> lowestMark,
+      LongSupplier deliveredEnd,
       ObjLongConsumer<Checkpoint> lossListener) {
     long startOffset = log.fetchStartOffset();
-    Checkpoint checkpoint = validateCheckpoint(latest, startOffset);
+    Checkpoint checkpoint = validateCheckpoint(group, log, latest, startOffset);
     if (latestHistoryId == checkpoint.historyId()) {
       return checkpoint;
-    }
-    if (checkpoint.historyId() == Checkpoint.ANY_HISTORY_ID) {
-      return checkpoint.withHistoryId(latestHistoryId);
     }
     OptionalLong mark = lowestMark.get();
     if (mark.isEmpty()) {
@@ -148,10 +160,9 @@ final class PartitionProgress {
     }
     long markPosition = mark.getAsLong();
     long minOffset = Math.min(Math.max(startOffset, start.firstOffset()), checkpoint.getOffset());
+    long compactedEnd = log.mayBeCompacted() ? deliveredEnd.getAsLong() : 0;
     boolean mayBeCompacted =
-        minOffset < checkpoint.getOffset()
-            && markPosition + 1 < checkpoint.position()
-            && log.mayBeCompacted();
+        minOffset < LogPosition.getOffset(compactedEnd) && markPosition + 1 < compactedEnd;
     if (markPosition >= 0
         && !mayBeCompacted
         && LogPosition.getOffset(markPosition) + 1 >= minOffset
@@ -162,7 +173,7 @@ final class PartitionProgress {
     }
     // A reset raises the first offset past records that were applied.
     long firstAppliedOffset = start.isFirstOffsetAssumed() ? start.firstOffset() : 0;
-    long lossEndOffset = mayBeCompacted ? checkpoint.getOffset() : minOffset;
+    long lossEndOffset = mayBeCompacted ? LogPosition.getOffset(compactedEnd) : minOffset;
     if (lossEndOffset > firstAppliedOffset) {
       lossListener.accept(checkpoint, latestHistoryId);
       long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
@@ -185,11 +196,12 @@ final class PartitionProgress {
    * Returns {@code checkpoint}, or the position at which the log diverges from it. Fails if
    * retention may have dropped records after that, or if the checkpoint does not show where it is.
    */
-  private Checkpoint validateCheckpoint(Checkpoint checkpoint, long startOffset) {
+  static Checkpoint validateCheckpoint(
+      String group, PartitionLog log, Checkpoint checkpoint, long startOffset) {
     if (checkpoint.getOffset() < startOffset) {
       throw createExpiryError(group, log.getPartition(), checkpoint.getOffset(), startOffset);
     }
-    long position = findSharedPosition(checkpoint, startOffset);
+    long position = findSharedPosition(log, checkpoint, startOffset);
     if (position != checkpoint.position()) {
       LOG.warn(
           "Kafka has replaced {} from offset {} on; Pawl keeps the effects of the lost records",
@@ -200,7 +212,8 @@ final class PartitionProgress {
   }
 
   /** Finds the latest epoch that both logs have, as a Kafka follower does before it truncates. */
-  private long findSharedPosition(Checkpoint checkpoint, long startOffset) {
+  private static long findSharedPosition(
+      PartitionLog log, Checkpoint checkpoint, long startOffset) {
     List<Long> readEnds = new ArrayList<>(checkpoint.epochEnds());
     readEnds.addFirst(checkpoint.position());
     long upperBoundOffset = checkpoint.getOffset();

@@ -1,34 +1,32 @@
 package dev.pawl.connectors;
 
-import static java.util.stream.Collectors.joining;
-
+import dev.pawl.connectors.BindingHistory.Existing;
+import dev.pawl.connectors.BindingHistory.GlobalId;
 import dev.pawl.connectors.DeliveryProgress.Bounds;
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.StreamOrigin;
-import java.util.Arrays;
+import dev.pawl.protocol.PawlException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records which streams have had each name for one Kafka partition, and where the records of each
- * begin. Marks cannot say that, since a removed stream takes its marks with it, and a dead letter
- * moves none. A binding is durable before a record is delivered under it. The source's thread calls
- * it. Its keys in the source's compacted topic follow a prefix for the partition:
+ * Stores the {@link BindingHistory} of each stream name for one Kafka partition, and how far its
+ * records were delivered. Marks cannot say that, since a removed stream takes its marks with it,
+ * and a dead letter moves none. A binding is durable before a record is delivered under it. The
+ * source's thread calls it. Its keys in the source's compacted topic follow a prefix for the
+ * partition:
  *
  * <pre>
- * progress:      (OWNER_ID|open|closed) DELIVERY_PROGRESS
+ * progress:      (OWNER_ID|open|closed) UNBOUND_END DELIVERY_PROGRESS
  * limit:         OWNER_ID DELIVERY_LIMIT
- * TENANT/STREAM: STREAM_FINGERPRINT,CLUSTER_FINGERPRINT,STREAM_ID,SETTLED,UNKNOWN...  latest first
+ * TENANT/STREAM: BINDING_HISTORY
  * </pre>
  *
  * <p>Unless the progress is closed, later records may have been delivered: up to the limit if both
@@ -39,8 +37,6 @@ final class StreamBindings {
   private static final String LIMIT_KEY = "limit";
   private static final String OPEN = "open";
   private static final String CLOSED = "closed";
-  private static final long NO_STREAM = 0;
-  private static final int MAX_BINDINGS_PER_NAME = 32;
 
   /** Records can name any number of missing streams, so those are bound only up to this count. */
   private static final int MAX_MISSING_NAME_COUNT = 4096;
@@ -55,76 +51,88 @@ final class StreamBindings {
     Future<?> writeValue(String key, String value);
   }
 
-  /** {@code earlierBounds} cover the records that were delivered before the stream had the name. */
-  private record Binding(
-      long streamFingerprint, long clusterFingerprint, int streamId, Bounds earlierBounds) {
-    static Binding parse(String text) {
-      String[] fields = text.split(",", 4);
-      return new Binding(
-          Long.parseLong(fields[0]),
-          Long.parseLong(fields[1]),
-          Integer.parseInt(fields[2]),
-          Bounds.parse(fields[3]));
-    }
-
-    String encode() {
-      return streamFingerprint
-          + ","
-          + clusterFingerprint
-          + ","
-          + streamId
-          + ","
-          + earlierBounds.encode();
-    }
-
-    boolean isMissing() {
-      return streamFingerprint == NO_STREAM;
-    }
-  }
-
   private final ValueWriter writer;
   private final String ownerId = Uuid.randomUuid().toString();
   private final DeliveryLimit deliveryLimit;
-  private final Map<Route, List<Binding>> bindingsByRoute = new HashMap<>();
+  private final Map<Route, BindingHistory> historiesByRoute = new HashMap<>();
   private final Map<Route, Future<?>> pendingWrites = new HashMap<>();
   private DeliveryProgress progress = DeliveryProgress.NONE;
   private String savedProgress = "";
   private int missingNameCount;
   private final Supplier<Future<Long>> endPosition;
 
-  /** Is set after a crash, until {@link #progress} covers what that owner may have delivered. */
+  /**
+   * A source that stores no bindings may have delivered the records before this position. It is
+   * {@link LogPosition#NONE} until the log's end is known.
+   */
+  private long unboundEnd;
+
+  /** Whether the last owner may have delivered records up to the log's end, which is not known. */
+  private boolean lacksLimit;
+
+  /** Is set while {@link #unboundEnd} or {@link #lacksLimit} waits for the log's end. */
   private @Nullable Future<Long> endPositionRequest;
+
+  /** No owner has delivered a record from this position on, once the log's end is known. */
+  private long maxDeliveredEnd;
 
   /**
    * Loads {@code valuesByKey}, and stores that the partition is open.
    *
+   * @param followsUnboundOwner whether the last owner was a source that stores no bindings
    * @param endPosition fetches the log's end
    */
   StreamBindings(
-      Map<String, String> valuesByKey, ValueWriter writer, Supplier<Future<Long>> endPosition) {
+      Map<String, String> valuesByKey,
+      boolean followsUnboundOwner,
+      ValueWriter writer,
+      Supplier<Future<Long>> endPosition) {
     this.endPosition = endPosition;
     this.writer = writer;
-    for (Map.Entry<String, String> entry : valuesByKey.entrySet()) {
-      if (entry.getKey().equals(PROGRESS_KEY)) {
-        String[] fields = entry.getValue().split(" ", 2);
-        String[] limitFields = valuesByKey.getOrDefault(LIMIT_KEY, "").split(" ", 2);
-        progress = DeliveryProgress.parse(fields[1]);
-        if (fields[0].equals(limitFields[0])) {
-          addUnknownRange(Long.parseLong(limitFields[1]));
-        } else if (!fields[0].equals(CLOSED)) {
-          endPositionRequest = endPosition.get();
-        }
-      } else if (!entry.getKey().equals(LIMIT_KEY)) {
-        List<Binding> bindings =
-            Arrays.stream(entry.getValue().split(" ", -1)).map(Binding::parse).toList();
-        bindingsByRoute.put(Route.parse(entry.getKey()), bindings);
-        missingNameCount += bindings.stream().allMatch(Binding::isMissing) ? 1 : 0;
+    valuesByKey.keySet().forEach(key -> loadValue(key, valuesByKey));
+    maxDeliveredEnd = progress.getMaxEnd();
+    if (followsUnboundOwner) {
+      unboundEnd = LogPosition.NONE;
+      for (Route route : List.copyOf(historiesByRoute.keySet())) {
+        storeHistory(route, getHistory(route).withUnknown(progress.getBounds(route)));
       }
+      pendingWrites.values().forEach(KafkaCluster::await);
+    }
+    if (lacksLimit || unboundEnd == LogPosition.NONE) {
+      endPositionRequest = endPosition.get();
     }
     Future<?> progressWrite = saveProgress(/* isClosing= */ false);
     deliveryLimit =
         new DeliveryLimit(position -> writer.writeValue(LIMIT_KEY, ownerId + " " + position));
     KafkaCluster.await(progressWrite);
+  }
+
+  private void loadValue(String key, Map<String, String> valuesByKey) {
+    String value = valuesByKey.getOrDefault(key, "");
+    try {
+      if (key.equals(PROGRESS_KEY)) {
+        String[] fields = value.split(" ", 3);
+        String[] limitFields = valuesByKey.getOrDefault(LIMIT_KEY, "").split(" ", 2);
+        unboundEnd = Long.parseLong(fields[1]);
+        progress = DeliveryProgress.parse(fields[2]);
+        if (fields[0].equals(limitFields[0])) {
+          addUnknownRange(Long.parseLong(limitFields[1]));
+        } else {
+          lacksLimit = !fields[0].equals(CLOSED);
+        }
+      } else if (!key.equals(LIMIT_KEY)) {
+        BindingHistory history = BindingHistory.parse(value);
+        historiesByRoute.put(Route.parse(key), history);
+        missingNameCount += history.hasStream() ? 0 : 1;
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      throw new PawlException(
+          ErrorCode.SOURCE_MISMATCH,
+          ("the topic pawl-offsets-NAME has a value for '%s' in a format that this build of Pawl"
+                  + " does not read; run the build that wrote it, or see \"Recreated streams\" in"
+                  + " docs/kafka.md")
+              .formatted(key));
+    }
   }
 
   Bounds getBounds(Route route) {
@@ -135,19 +143,39 @@ final class StreamBindings {
     return progress.defaultBounds().settledEnd();
   }
 
+  /** Returns a position from which on no record was ever delivered. It may wait for Kafka. */
+  long fetchMaxDeliveredEnd() {
+    return tryCompleteRecovery()
+        ? Math.max(maxDeliveredEnd, unboundEnd)
+        : KafkaCluster.await(endPosition.get());
+  }
+
+  /** Notes that the record at {@code position} was sent, or has reached no stream. */
+  void addDelivery(long position) {
+    maxDeliveredEnd = Math.max(maxDeliveredEnd, position + 1);
+  }
+
   DeliveryLimit getDeliveryLimit() {
     return deliveryLimit;
   }
 
   private void addUnknownRange(long endPosition) {
     addProgress(new DeliveryProgress(new Bounds(0, endPosition), Map.of()));
+    maxDeliveredEnd = Math.max(maxDeliveredEnd, endPosition);
   }
 
   /** Never waits, since a partition without a leader must not delay the others. */
   private boolean tryCompleteRecovery() {
     if (endPositionRequest != null && endPositionRequest.isDone()) {
       try {
-        addUnknownRange(KafkaCluster.await(endPositionRequest));
+        long logEnd = KafkaCluster.await(endPositionRequest);
+        if (lacksLimit) {
+          addUnknownRange(logEnd);
+        }
+        if (unboundEnd == LogPosition.NONE) {
+          unboundEnd = logEnd;
+        }
+        lacksLimit = false;
         endPositionRequest = null;
       } catch (RetriableException _) {
         endPositionRequest = endPosition.get();
@@ -163,12 +191,16 @@ final class StreamBindings {
 
   /** A write that fails only widens the unknown range. Deliver nothing after {@code isClosing}. */
   Future<?> saveProgress(boolean isClosing) {
-    boolean isRecovered = tryCompleteRecovery();
-    String openState = isRecovered ? ownerId : OPEN;
+    tryCompleteRecovery();
+    boolean isClosed = isClosing && !lacksLimit;
     String text =
-        isRecovered && isClosing
-            ? CLOSED + " " + progress.limitRoutes(MAX_CLOSED_ROUTE_COUNT).encode()
-            : openState + " " + progress.limitRoutes(MAX_OPEN_ROUTE_COUNT).encode();
+        String.join(
+            " ",
+            isClosed ? CLOSED : lacksLimit ? OPEN : ownerId,
+            Long.toString(unboundEnd),
+            progress
+                .limitRoutes(isClosed ? MAX_CLOSED_ROUTE_COUNT : MAX_OPEN_ROUTE_COUNT)
+                .encode());
     if (text.equals(savedProgress)) {
       return CompletableFuture.completedFuture(text);
     }
@@ -177,105 +209,76 @@ final class StreamBindings {
   }
 
   boolean hasBinding(Route route) {
-    return bindingsByRoute.containsKey(route);
+    return historiesByRoute.containsKey(route);
   }
 
-  /** Returns whether it is durable that {@code route} has no stream. Otherwise, ask again later. */
-  boolean tryBindMissing(Route route) {
-    if (!bindingsByRoute.containsKey(route)) {
+  /**
+   * Returns whether it is durable that the records of {@code route} reach no stream. Otherwise, ask
+   * again later.
+   *
+   * @param mayExist whether a stream may have the name, beyond the token's reach
+   * @param senderBounds how far the caller has delivered the records of {@code route}
+   */
+  boolean tryBindMissing(Route route, boolean mayExist, Bounds senderBounds) {
+    if (!tryCompleteRecovery()) {
+      return false;
+    }
+    if (!hasBinding(route)) {
       if (missingNameCount >= MAX_MISSING_NAME_COUNT) {
         return true;
       }
       missingNameCount++;
     }
-    return tryStoreBinding(route, new Binding(NO_STREAM, 0, 0, Bounds.NONE));
+    Bounds delivered = progress.getBounds(route).mergeWith(senderBounds);
+    BindingHistory history = getHistory(route);
+    storeHistory(route, mayExist ? history.withUnknown(delivered) : history.withMissing(delivered));
+    return isDurable(route);
   }
 
   /**
    * Returns the bounds of the records that are not for {@code streamId}, or null if the caller must
    * ask again later.
    *
-   * @param hasMarks whether the stream has applied records of this partition
+   * @param hasMarks whether the stream is known to have applied records of this partition
    * @param senderBounds how far the caller has delivered the records of {@code route}
    */
   @Nullable Bounds tryBindStream(
       Route route, Partitioner partitioner, int streamId, boolean hasMarks, Bounds senderBounds) {
-    // A restored stream has a new id, but keeps the hash function of its original.
-    long streamFingerprint = partitioner.computeKeyHash(streamId, Bytes.EMPTY, 0, 0);
-    long clusterFingerprint = partitioner.computeKeyHash(0, Bytes.EMPTY, 0, 0);
-    StreamOrigin origin = partitioner.findOrigin(streamId);
-    List<Binding> bindings = bindingsByRoute.getOrDefault(route, List.of());
-    Optional<Binding> known =
-        bindings.stream()
-            .filter(binding -> binding.streamFingerprint() == streamFingerprint)
-            .findAny();
-    Bounds bounds;
-    if (known.isPresent()) {
-      bounds = known.get().earlierBounds();
-    } else if (hasMarks
-        || bindings.isEmpty()
-        || (origin != null && !hasPredecessor(bindings, origin, streamId))) {
-      bounds = Bounds.NONE;
-    } else if (origin == null
-        && !bindings.getFirst().isMissing()
-        && bindings.getFirst().clusterFingerprint() != clusterFingerprint) {
-      // This stream replaces one that was lost with its cluster, and that the backup lacks.
-      bounds = bindings.getFirst().earlierBounds();
-    } else if (tryCompleteRecovery()) {
-      bounds = progress.getBounds(route).mergeWith(senderBounds);
-      // A restored stream starts where the first successor of its original did.
-      for (Binding binding : bindings) {
-        if (origin != null
-            && !binding.isMissing()
-            && !hasPredecessor(List.of(binding), origin, streamId)
-            && binding.earlierBounds().settledEnd() > 0) {
-          bounds = binding.earlierBounds();
-        }
-      }
-    } else {
+    GlobalId stream = GlobalId.of(partitioner, streamId);
+    GlobalId original = GlobalId.ofOriginal(partitioner, streamId);
+    BindingHistory history = getHistory(route);
+    if (hasBinding(route) && !history.isBoundTo(stream) && !tryCompleteRecovery()) {
       return null;
     }
-    return tryStoreBinding(
-            route, new Binding(streamFingerprint, clusterFingerprint, streamId, bounds))
-        ? bounds
-        : null;
-  }
-
-  /** Returns whether a stream in {@code bindings} is older than the original of a restored one. */
-  private static boolean hasPredecessor(List<Binding> bindings, StreamOrigin origin, int streamId) {
-    long clusterFingerprint =
-        new Partitioner(origin.hashKey0(), origin.hashKey1(), 1)
-            .computeKeyHash(0, Bytes.EMPTY, 0, 0);
-    return bindings.stream()
-        .filter(binding -> binding.clusterFingerprint() == clusterFingerprint)
-        .anyMatch(binding -> binding.streamId() < streamId - origin.idOffset());
+    Bounds delivered = progress.getBounds(route).mergeWith(senderBounds);
+    Bounds start = history.findStart(stream, original);
+    if (start == null) {
+      // Marks without a binding refute the history, so they alone decide what is a duplicate.
+      start = hasMarks ? Bounds.NONE : delivered;
+    }
+    storeHistory(route, history.withStream(new Existing(delivered, stream, original, start)));
+    return isDurable(route) ? start : null;
   }
 
   /**
    * Returns whether a stream named {@code route} may have applied the record at {@code position}.
    */
   boolean mayBeApplied(Route route, long position) {
-    Bounds bounds = progress.getBounds(route);
-    return position < Math.max(bounds.settledEnd(), bounds.unknownEnd())
-        && !bindingsByRoute.getOrDefault(route, List.of()).stream().allMatch(Binding::isMissing);
+    return position < unboundEnd
+        || (position < progress.getBounds(route).getMaxEnd() && getHistory(route).hasStream());
   }
 
-  private boolean tryStoreBinding(Route route, Binding binding) {
-    List<Binding> earlier = bindingsByRoute.getOrDefault(route, List.of());
-    if (earlier.isEmpty() || !earlier.getFirst().equals(binding)) {
-      List<Binding> bindings =
-          Stream.concat(
-                  Stream.of(binding),
-                  earlier.stream()
-                      .filter(other -> other.streamFingerprint() != binding.streamFingerprint()))
-              .limit(MAX_BINDINGS_PER_NAME)
-              .toList();
-      bindingsByRoute.put(route, bindings);
-      pendingWrites.put(
-          route,
-          writer.writeValue(
-              route.toString(), bindings.stream().map(Binding::encode).collect(joining(" "))));
+  private BindingHistory getHistory(Route route) {
+    return historiesByRoute.getOrDefault(route, BindingHistory.EMPTY);
+  }
+
+  private void storeHistory(Route route, BindingHistory history) {
+    if (!history.equals(historiesByRoute.put(route, history))) {
+      pendingWrites.put(route, writer.writeValue(route.toString(), history.encode()));
     }
+  }
+
+  private boolean isDurable(Route route) {
     Future<?> write = pendingWrites.get(route);
     if (write != null && write.isDone()) {
       KafkaCluster.await(write);

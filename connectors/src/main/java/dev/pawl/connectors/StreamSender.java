@@ -185,7 +185,7 @@ final class StreamSender {
           || context.router() instanceof RecordRouter.Fixed) {
         throw e;
       }
-      if (!bindings.tryBindMissing(route)
+      if (!bindings.tryBindMissing(route, e.getCode() == ErrorCode.PERMISSION_DENIED, getBounds())
           || !bindings.getDeliveryLimit().allowsDelivery(resolving.lastPosition())) {
         return resolving;
       }
@@ -198,6 +198,7 @@ final class StreamSender {
             bindings.mayBeApplied(route, pending.position)
                 ? "OUTCOME_UNKNOWN: an earlier read may have applied this record; "
                 : "";
+        bindings.addDelivery(pending.position);
         context.deadLetters().write(pending.record, prefix + e.getCode() + ": " + e.getMessage());
         queue.removeUnsent();
       }
@@ -319,6 +320,7 @@ final class StreamSender {
     }
     unansweredCount.incrementAndGet();
     highestSentPosition = pending.position;
+    bindings.addDelivery(pending.position);
     return true;
   }
 

@@ -5,6 +5,9 @@ import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.backup.Backups;
+import dev.pawl.backup.ClusterAccess;
+import dev.pawl.backup.ObjectStore;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
@@ -29,6 +32,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.BrokerIdNotRegisteredException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -73,6 +77,16 @@ abstract class ConnectorTestBase {
   @AfterEach
   void killConnectors() {
     connectors.forEach(ChildJvm::close);
+  }
+
+  static void startReplica(int nodeId) throws IOException {
+    try {
+      // Otherwise the controller refuses the new process until the earlier one's session expires.
+      KafkaCluster.await(kafka.getAdmin().unregisterBroker(nodeId).all());
+    } catch (BrokerIdNotRegisteredException _) {
+      // This is its first start.
+    }
+    kafka.startNode(nodeId);
   }
 
   static byte[] compileCounterModule() throws Exception {
@@ -145,6 +159,23 @@ abstract class ConnectorTestBase {
     client
         .getAdmin()
         .deployModule(route.tenant(), route.stream(), "counter", compileCounterModule(), false);
+  }
+
+  private Backups openBackups() throws Exception {
+    return new Backups(ObjectStore.open(testDirectory.resolve("backups").toString()));
+  }
+
+  String createBackup() throws Exception {
+    return openBackups().createBackup(ClusterAccess.of(client), false).id();
+  }
+
+  void restoreTenant(String backupId, String tenant) throws Exception {
+    openBackups().restoreBackup(ClusterAccess.of(client), backupId, tenant);
+  }
+
+  void replaceTenant(String backupId, String tenant) throws Exception {
+    client.getAdmin().removeTenant(tenant);
+    restoreTenant(backupId, tenant);
   }
 
   ChildJvm startSource(String topic, String routing) throws IOException {
@@ -256,6 +287,14 @@ abstract class ConnectorTestBase {
         new HashMap<>(),
         record -> ids.add(getHeader(record, "pawl-id")));
     return ids;
+  }
+
+  static List<ConsumerRecord<byte[], byte[]>> readDeadLettersOf(String topic) {
+    List<ConsumerRecord<byte[], byte[]>> letters = new ArrayList<>();
+    kafka.readRecords(
+        List.of(new TopicPartition("dead-letters", 0)), new HashMap<>(), letters::add);
+    letters.removeIf(letter -> !getHeader(letter, "pawl-origin").startsWith(topic + "/"));
+    return letters;
   }
 
   static String getHeader(ConsumerRecord<byte[], byte[]> record, String name) {

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pawl.protocol.Principal;
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -185,6 +184,40 @@ class RecreatedStreamTest extends ConnectorTestBase {
   }
 
   @Test
+  @ExpectedFailure(value = "clients5/05", message = "dead letters of applied records")
+  void appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore() throws Exception {
+    Route route = createStream("second");
+    createStream("first");
+    TopicPartition partition = createPartition("second");
+    writeRounds(partition, route + "/", 1, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+    String backupId = createBackup();
+    client.getAdmin().removeTenant("second");
+    replaceTenant(backupId, "first");
+    writeRounds(partition, "first/events/", 1, 1);
+
+    runSourceToEnd(partition, BY_PREFIX);
+
+    assertThat(readDeadLettersOf("second")).as("dead letters of applied records").isEmpty();
+  }
+
+  @Test
+  void appliedRecordIsADeadLetterIfTheRestoredBackupLacksItsStream() throws Exception {
+    Route route = createStream("lacking");
+    String backupId = createBackup();
+    deployCounter(new Route("lacking", "later"));
+    TopicPartition partition = createPartition("lacking");
+    writeRounds(partition, "lacking/later/", 1, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+    replaceTenant(backupId, "lacking");
+    writeRounds(partition, route + "/", 1, 1);
+
+    runSourceToEnd(partition, BY_PREFIX);
+
+    assertThat(readDeadLettersOf("lacking")).hasSize(KEY_COUNT);
+  }
+
+  @Test
   void deadLetterOfOldRecordHasTheCurrentTimestamp() throws Exception {
     TopicPartition partition = createPartition("old");
     long nowMillis = System.currentTimeMillis();
@@ -207,13 +240,5 @@ class RecreatedStreamTest extends ConnectorTestBase {
     TopicPartition partition = createPartition(topic);
     writeRounds(partition, refused + "/", 1, 1);
     return partition;
-  }
-
-  private static List<ConsumerRecord<byte[], byte[]>> readDeadLettersOf(String topic) {
-    List<ConsumerRecord<byte[], byte[]>> letters = new ArrayList<>();
-    kafka.readRecords(
-        List.of(new TopicPartition("dead-letters", 0)), new HashMap<>(), letters::add);
-    letters.removeIf(letter -> !getHeader(letter, "pawl-origin").startsWith(topic + "/"));
-    return letters;
   }
 }

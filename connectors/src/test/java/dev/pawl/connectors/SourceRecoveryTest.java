@@ -2,15 +2,15 @@ package dev.pawl.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.backup.Backups;
-import dev.pawl.backup.ClusterAccess;
-import dev.pawl.backup.ObjectStore;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connectors continue, or say why they cannot, after their stream or input has changed. */
 class SourceRecoveryTest extends ConnectorTestBase {
@@ -37,9 +37,7 @@ class SourceRecoveryTest extends ConnectorTestBase {
   @Test
   void restoreIsReportedForACompactedTopicUntilTheOffsetIsReset() throws Exception {
     Route route = createStream("compacted");
-    kafka.createTopic(
-        new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
-    TopicPartition partition = new TopicPartition("compacted", 0);
+    TopicPartition partition = createCompactedPartition("compacted");
     String backupId = createBackup();
     writeRounds(partition, route + "/", 1, 1);
     runSourceToEnd(partition, BY_PREFIX);
@@ -50,6 +48,61 @@ class SourceRecoveryTest extends ConnectorTestBase {
     kafka.commitOffset("compacted", partition, new OffsetAndMetadata(0));
     startSource("compacted", BY_PREFIX);
     waitForRounds(route, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "reset"})
+  void restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart(String name) throws Exception {
+    Route route = createStream(name);
+    TopicPartition partition = createCompactedPartition(name);
+    String backupId = createBackup();
+    writeRounds(partition, route + "/", 1, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+    replaceTenant(backupId, name);
+    if (name.equals("deleted")) {
+      kafka.getAdmin().deleteConsumerGroups(List.of(name)).all().get();
+    } else {
+      kafka.commitOffset(name, partition, new OffsetAndMetadata(0));
+    }
+
+    checkFailure(startSource(name, BY_PREFIX), "{" + name + "-0=0} to 49");
+
+    kafka.commitOffset(name, partition, new OffsetAndMetadata(0));
+    startSource(name, BY_PREFIX);
+    waitForRounds(route, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "idle"})
+  void sourceThatHasDeliveredNothingReportsNoLoss(String name) throws Exception {
+    Route route = createStream(name);
+    TopicPartition partition = createCompactedPartition(name);
+    if (name.equals("idle")) {
+      runSourceToEnd(partition, BY_PREFIX);
+    }
+    replaceTenant(createBackup(), name);
+    // As after compaction, the first record that the source reads is not at offset 0.
+    try (var producer = kafka.getClients().createProducer(Map.of("transactional.id", name))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(createRounds(name, 0, List.of(route + "/"), 1, 1).getFirst()).get();
+      producer.abortTransaction();
+    }
+    writeRounds(partition, route + "/", 2, 2);
+
+    ChildJvm source = startSource(name, BY_PREFIX);
+
+    waitUntil(
+        "the source has exited or applied a record",
+        () -> !source.process().isAlive() || !readUncommittedOutputs(route).isEmpty());
+    assertThat(getLogText()).doesNotContain("Pawl may lack");
+    waitForRounds(route, 2);
+  }
+
+  private static TopicPartition createCompactedPartition(String topic) throws Exception {
+    kafka.createTopic(
+        new NewTopic(topic, 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+    return new TopicPartition(topic, 0);
   }
 
   @Test
@@ -101,18 +154,5 @@ class SourceRecoveryTest extends ConnectorTestBase {
     checkFailure(
         startConnector("sink", "remedy", "remedy-outputs", "--stream=" + route),
         "use another --name");
-  }
-
-  private Backups openBackups() throws Exception {
-    return new Backups(ObjectStore.open(testDirectory.resolve("backups").toString()));
-  }
-
-  private String createBackup() throws Exception {
-    return openBackups().createBackup(ClusterAccess.of(client), false).id();
-  }
-
-  private void replaceTenant(String backupId, String tenant) throws Exception {
-    client.getAdmin().removeTenant(tenant);
-    openBackups().restoreBackup(ClusterAccess.of(client), backupId, tenant);
   }
 }

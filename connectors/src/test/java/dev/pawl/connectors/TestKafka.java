@@ -137,6 +137,10 @@ final class TestKafka implements AutoCloseable {
     processesByNodeId.remove(nodeId).stop();
   }
 
+  void pauseNode(int nodeId) throws Exception {
+    processesByNodeId.get(nodeId).sendSignal("STOP");
+  }
+
   void killNode(int nodeId) {
     processesByNodeId.remove(nodeId).close();
   }

@@ -18,7 +18,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.BrokerIdNotRegisteredException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +139,30 @@ class UncleanElectionTest extends ConnectorTestBase {
         "the source has exited or continued",
         () -> !source.isAlive() || readUncommittedOutputs(route).size() > 2 * KEY_COUNT);
     assertThat(!source.isAlive()).as("the source has reported round 3").isTrue();
+  }
+
+  @Test
+  void truncationIsReportedAfterTheGroupHasExpired() throws Exception {
+    Route route = createStream("groupless");
+    TopicPartition partition = new TopicPartition("groupless", 0);
+    createTopic("groupless", Map.of(0, List.of(2, 3)));
+    writeRounds(partition, "", 1, 1);
+    kafka.stopNode(3);
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.getAdmin().deleteConsumerGroups(List.of("groupless")).all().get();
+
+    // Round 3 gets the offsets of round 2, and its first records expire unread.
+    replaceLeader(partition, 2, 3);
+    writeRounds(partition, "", 3, 4);
+    kafka.deleteRecordsBefore(partition, KEY_COUNT + 10);
+    ChildJvm source = startSource("groupless", "--stream=" + route);
+
+    waitUntil(
+        "the source has exited or continued",
+        () -> !source.process().isAlive() || readUncommittedOutputs(route).size() > 2 * KEY_COUNT);
+    assertThat(readUncommittedOutputs(route)).hasSize(2 * KEY_COUNT);
+    checkFailure(source, "was truncated at an unknown offset");
   }
 
   @Test
@@ -272,16 +295,6 @@ class UncleanElectionTest extends ConnectorTestBase {
     startReplica(staleReplicaId);
     waitUntil(
         "broker " + staleReplicaId + " leads", () -> fetchLeaderId(partition) == staleReplicaId);
-  }
-
-  private static void startReplica(int nodeId) throws IOException {
-    try {
-      // Otherwise the controller refuses the new process until the earlier one's session expires.
-      KafkaCluster.await(kafka.getAdmin().unregisterBroker(nodeId).all());
-    } catch (BrokerIdNotRegisteredException _) {
-      // This is its first start.
-    }
-    kafka.startNode(nodeId);
   }
 
   private static List<Integer> fetchBrokerIds() {
