@@ -51,6 +51,8 @@ public final class SimulatedDisk {
   /** What the node's files may take in all. They are far too small to fill the whole volume. */
   private long capacityBytes = TOTAL_BYTES;
 
+  private boolean hasLackedSpace;
+  private Consumer<Path> onRemoval = _ -> {};
   private Consumer<Throwable> onFatalError =
       error -> {
         throw new IllegalStateException(error);
@@ -71,6 +73,11 @@ public final class SimulatedDisk {
   /** See {@link NodeStorage#open}. By default, the error is thrown from the event queue. */
   public void setFatalErrorHandler(Consumer<Throwable> handler) {
     onFatalError = handler;
+  }
+
+  /** Later processes call {@code listener} just before they delete or rename a file. */
+  public void setRemovalListener(Consumer<Path> listener) {
+    onRemoval = listener;
   }
 
   /** Returns the storage of the current process. The first call recovers it, in no time. */
@@ -114,7 +121,7 @@ public final class SimulatedDisk {
    */
   public Platform createPlatform() {
     FileSystem files =
-        new SimulatedFileSystem(tree, device, threads, scheduler, TOTAL_BYTES, this::getFreeBytes);
+        new SimulatedFileSystem(tree, device, threads, scheduler, TOTAL_BYTES, this::getFreeBytes, onRemoval);
     return new Platform(files, threads, scheduler, random);
   }
 
@@ -166,6 +173,12 @@ public final class SimulatedDisk {
   /** Lets other users of the volume take all but {@code freeBytes} of it. */
   public void setFreeBytes(long freeBytes) {
     capacityBytes = Math.min(TOTAL_BYTES, tree.getRoot().getSizeBytes() + freeBytes);
+    hasLackedSpace |= capacityBytes < TOTAL_BYTES;
+  }
+
+  /** Returns whether other users have ever taken any of the volume. */
+  public boolean hasLackedSpace() {
+    return hasLackedSpace;
   }
 
   public long getFreeBytes() {
@@ -216,6 +229,14 @@ public final class SimulatedDisk {
     byte[] bytes = new byte[(int) file.getSizeBytes()];
     file.read(0, bytes, bytes.length);
     return bytes;
+  }
+
+  public long getSizeBytes(Path path) {
+    return getFile(path).getSizeBytes();
+  }
+
+  public long getModifiedMillis(Path path) {
+    return getFile(path).getModifiedMillis();
   }
 
   public boolean hasUnsyncedChanges(Path path) {

@@ -1,4 +1,5 @@
 package dev.pawl.storage.simulated;
+import java.util.function.Consumer;
 
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.FileHandle;
@@ -22,6 +23,7 @@ final class SimulatedFileSystem implements FileSystem {
   private final Clock clock;
   private final long totalBytes;
   private final LongSupplier freeBytes;
+  private final Consumer<Path> onRemoval;
 
   SimulatedFileSystem(
       FileTree tree,
@@ -29,13 +31,15 @@ final class SimulatedFileSystem implements FileSystem {
       SimulatedThreads threads,
       Clock clock,
       long totalBytes,
-      LongSupplier freeBytes) {
+      LongSupplier freeBytes,
+      Consumer<Path> onRemoval) {
     this.tree = tree;
     this.device = device;
     this.threads = threads;
     this.clock = clock;
     this.totalBytes = totalBytes;
     this.freeBytes = freeBytes;
+    this.onRemoval = onRemoval;
   }
 
   /** A disk has one process at a time. */
@@ -102,12 +106,14 @@ final class SimulatedFileSystem implements FileSystem {
   @Override
   public void rename(Path source, Path target) throws IOException {
     device.perform(Operation.METADATA, threads);
+    onRemoval.accept(source);
     tree.rename(source, target);
   }
 
   @Override
   public void delete(Path path) throws IOException {
     device.perform(Operation.METADATA, threads);
+    onRemoval.accept(path);
     tree.delete(path);
   }
 

@@ -46,6 +46,8 @@ public enum Invariant {
    */
   RECORDED_TIME,
   REPLAY_MATCHES,
+  /** A node removes history only for its age, for the size budget or for lack of space. */
+  HISTORY_IS_RETAINED,
   /** A rebuild yields the state that its version computes from all of the instance's inputs. */
   REBUILD_MATCHES,
   /** The leader and followers of a partition store the same instances, timers and source marks. */

@@ -18,6 +18,7 @@ final class Machine implements Scheduler {
   private final Cluster cluster;
   private final NodeSpec spec;
   private final SimulatedDisk disk;
+  private final RetentionMonitor retention;
   private final int clockOffsetMillis;
   private long clockJumpMillis;
   private boolean hasFlippedBit;
@@ -28,6 +29,8 @@ final class Machine implements Scheduler {
     this.cluster = cluster;
     this.spec = new NodeSpec(id, "node-" + id + ":1", "");
     this.disk = new SimulatedDisk(environment.getRandom(), this);
+    this.retention = new RetentionMonitor(environment, this, cluster.getScenario().storage());
+    disk.setRemovalListener(retention::checkRemoval);
     this.clockOffsetMillis =
         environment.getRandom().nextInt(-MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS);
   }
@@ -60,10 +63,9 @@ final class Machine implements Scheduler {
 
   @Override
   public long getEpochMillis() {
-    return environment.getEpochMillis()
-        + environment.getCommonClockErrorMillis()
-        + clockOffsetMillis
-        + clockJumpMillis;
+    long errorMillis = environment.getCommonClockErrorMillis() + clockJumpMillis;
+    retention.recordClockError(errorMillis);
+    return environment.getEpochMillis() + clockOffsetMillis + errorMillis;
   }
 
   void setClockJumpMillis(long clockJumpMillis) {

@@ -1,0 +1,102 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Checks that a node removes a file of its history only for its age, for the size budget or for
+ * lack of space. {@link ReplayCoverage} accepts any gap that the retained files explain.
+ */
+final class RetentionMonitor {
+  private static final Path WAL_DIRECTORY = SimulatedDisk.DIRECTORY.resolve("data/wal");
+  private static final String SEGMENT_SUFFIX = ".wal";
+  private static final String CHUNK_SUFFIX = ".history";
+  private static final Pattern CHUNK_NAME = Pattern.compile("(?:\\d+-){6}(\\d+)\\.history");
+  private static final Pattern BACKDATE_MARKER_NAME = Pattern.compile("backdate-(\\d+)-(-?\\d+)");
+
+  private final Environment environment;
+  private final Machine machine;
+  private final StorageConfig config;
+  private long minClockErrorMillis;
+  private long maxClockErrorMillis;
+
+  RetentionMonitor(Environment environment, Machine machine, StorageConfig config) {
+    this.environment = environment;
+    this.machine = machine;
+    this.config = config;
+  }
+
+  void recordClockError(long errorMillis) {
+    minClockErrorMillis = Math.min(minClockErrorMillis, errorMillis);
+    maxClockErrorMillis = Math.max(maxClockErrorMillis, errorMillis);
+  }
+
+  /** Runs on a storage thread, just before {@code path} is deleted or renamed. */
+  void checkRemoval(Path path) {
+    if (!path.startsWith(WAL_DIRECTORY) || machine.getDisk().hasLackedSpace()) {
+      return;
+    }
+    List<Path> files = machine.getDisk().listFiles(WAL_DIRECTORY);
+    boolean isSegment = hasSuffix(path, SEGMENT_SUFFIX);
+    List<Path> segments =
+        files.stream()
+            .filter(file -> hasSuffix(file, SEGMENT_SUFFIX))
+            .filter(file -> !isSegment || file.compareTo(path) >= 0)
+            .toList();
+    // Recovery deletes the newest segments if they have no commit.
+    boolean isHistory = isSegment ? segments.size() > 1 : hasSuffix(path, CHUNK_SUFFIX);
+    if (!isHistory || !files.contains(path)) {
+      return;
+    }
+    long sizeBytes =
+        sumBytes(segments)
+            + sumBytes(files.stream().filter(file -> hasSuffix(file, CHUNK_SUFFIX)).toList());
+    // Both the write and the removal may have been dated by a wrong clock.
+    long maxAgeMillis =
+        machine.getEpochMillis()
+            - getWriteMillis(path, files)
+            + 2 * (maxClockErrorMillis - minClockErrorMillis);
+    if (sizeBytes <= config.historyBytes() && maxAgeMillis < config.historyAge().toMillis()) {
+      Violation violation =
+          Invariant.HISTORY_IS_RETAINED.createViolation(
+              "%s removed %s at an age of at most %d ms, with %d bytes of history and %s",
+              machine, path, maxAgeMillis, sizeBytes, config);
+      environment.schedule(
+          0,
+          () -> {
+            throw violation;
+          });
+    }
+  }
+
+  /** A late erasure makes the segments that hold its data expire as if they were older. */
+  private long getWriteMillis(Path path, List<Path> files) {
+    String name = getName(path);
+    Matcher chunk = CHUNK_NAME.matcher(name);
+    if (chunk.matches()) {
+      return Long.parseLong(chunk.group(1));
+    }
+    long segmentNumber = Long.parseLong(name.replace(SEGMENT_SUFFIX, ""));
+    return files.stream()
+        .map(file -> BACKDATE_MARKER_NAME.matcher(getName(file)))
+        .filter(marker -> marker.matches() && Long.parseLong(marker.group(1)) >= segmentNumber)
+        .mapToLong(marker -> Long.parseLong(marker.group(2)))
+        .reduce(machine.getDisk().getModifiedMillis(path), Math::min);
+  }
+
+  private long sumBytes(List<Path> files) {
+    return files.stream().mapToLong(machine.getDisk()::getSizeBytes).sum();
+  }
+
+  private static boolean hasSuffix(Path path, String suffix) {
+    return getName(path).endsWith(suffix);
+  }
+
+  private static String getName(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+}
