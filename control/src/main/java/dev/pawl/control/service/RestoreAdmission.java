@@ -31,6 +31,9 @@ final class RestoreAdmission {
   /** Outlives a restore that timed out, so that the next one does not measure them again. */
   private final Map<CodeId, Long> loadedBytesByCode = new HashMap<>();
 
+  /** The room that the last {@link #checkRoom} found, less the modules measured since. */
+  private long freeBytes;
+
   RestoreAdmission(ModuleValidator validator) {
     this.validator = validator;
   }
@@ -38,6 +41,7 @@ final class RestoreAdmission {
   void onRestoreBegun() {
     binarySizesBySha256.clear();
     unloadedCodes.clear();
+    freeBytes = 0;
   }
 
   /**
@@ -83,7 +87,9 @@ final class RestoreAdmission {
             source,
             sizeBytes -> {
               loadedBytesByCode.put(code, sizeBytes);
-              Failure refusal = checkRoom();
+              freeBytes -= sizeBytes;
+              // The check visits every module, so one for each would take quadratic time.
+              Failure refusal = freeBytes < 0 ? checkRoom() : null;
               if (refusal != null) {
                 onMeasured.accept(refusal);
               } else {
@@ -100,6 +106,7 @@ final class RestoreAdmission {
   private @Nullable Failure checkRoom() {
     Pool pool = validator.getPool();
     long requiredBytes = getRequiredBytes();
+    freeBytes = pool.getCapacity() - requiredBytes;
     if (requiredBytes > pool.getCapacity() && requiredBytes > pool.getUsedAmount()) {
       return Failure.of(
           ErrorCode.QUOTA_EXCEEDED,

@@ -1,0 +1,110 @@
+package dev.pawl.control.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Mutation;
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.CodeId;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.WasmRuntime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class RestoreAdmissionTest implements ModuleValidator.LoadedModules, Clock {
+  private static final int VERSION_COUNT = 500;
+
+  /** The binaries are invalid, so each is charged only its size. */
+  private static final int BINARY_BYTES = 100;
+
+  private final List<Failure> refusals = new ArrayList<>();
+  private int lookupCount;
+  private int measuredCount;
+
+  @Test
+  void workIsLinearInTheNumberOfVersions() {
+    measureVersions(VERSION_COUNT * BINARY_BYTES);
+
+    assertThat(refusals).isEmpty();
+    assertThat(measuredCount).isEqualTo(VERSION_COUNT);
+    assertThat(lookupCount).isLessThan(3 * VERSION_COUNT);
+  }
+
+  @Test
+  void refusalFollowsTheFirstVersionThatDoesNotFit() {
+    measureVersions(10 * BINARY_BYTES);
+
+    assertThat(refusals).extracting(Failure::code).containsExactly(ErrorCode.QUOTA_EXCEEDED);
+    assertThat(measuredCount).isEqualTo(11);
+  }
+
+  private void measureVersions(long poolBytes) {
+    List<Version> versions =
+        IntStream.rangeClosed(1, VERSION_COUNT)
+            .mapToObj(number -> new Version(number, "hash-" + number, BINARY_BYTES, 0, 1, 0, 0, 0, false))
+            .toList();
+    Catalog catalog =
+        Catalog.EMPTY.apply(
+            versions.stream()
+                .map(version -> new BinaryRow(version.sha256(), new byte[BINARY_BYTES]))
+                .map(row -> new Mutation(row, false))
+                .toList());
+    var module = new ModuleDefinition(1, "m", versions);
+    var stream = new StreamDefinition(1, 1, "acme", "s", false, List.of(module), List.of());
+    Queue<Runnable> loopTasks = new ArrayDeque<>();
+    var validator =
+        new ModuleValidator(
+            new WasmRuntime(),
+            new Pool("module_bytes", poolBytes),
+            this,
+            new TenantExecutor(Runnable::run, this),
+            loopTasks::add);
+
+    new RestoreAdmission(validator)
+        .measureModules(
+            new RestoreObjects(1, List.of(), List.of(stream), List.of()),
+            catalog,
+            refusal -> {
+              if (refusal != null) {
+                refusals.add(refusal);
+              }
+            });
+    for (; !loopTasks.isEmpty(); measuredCount++) {
+      loopTasks.remove().run();
+    }
+  }
+
+  @Override
+  public @Nullable GuestModule findTenantModule(int tenantId, CodeId code) {
+    return null;
+  }
+
+  @Override
+  public @Nullable GuestModule findModule(CodeId code) {
+    lookupCount++;
+    return null;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return 0;
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return 0;
+  }
+}
