@@ -51,6 +51,7 @@ final class Client {
   private final Map<Integer, Integer> leaderIdsByGroup = new HashMap<>();
   private final Map<Long, Pending> pendingByRequestId = new HashMap<>();
   private long lastRequestId;
+  private long minTimeoutMillis;
   private boolean isClosed;
 
   Client(Environment environment, Cluster cluster) {
@@ -81,6 +82,18 @@ final class Client {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  /**
+   * Makes attempts and calls wait at least this long. The client library repeats an unanswered
+   * request only if its connection closes or another node leads.
+   */
+  void setMinTimeoutMillis(long minTimeoutMillis) {
+    this.minTimeoutMillis = minTimeoutMillis;
+  }
+
+  private long drawTimeoutMillis(long maxMillis) {
+    return Math.max(minTimeoutMillis, environment.drawLogUniform(300, maxMillis));
   }
 
   void setLeader(int groupId, int nodeId) {
@@ -130,7 +143,7 @@ final class Client {
   <R extends Record> void callWithRetries(
       int groupId, Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
     new UnreliableCalls(environment, cluster, this, groupId)
-        .call(request, environment.drawLogUniform(300, 10_000), onReply, onFailure);
+        .call(request, drawTimeoutMillis(10_000), onReply, onFailure);
   }
 
   <R extends Record> void callUntilSuccess(int groupId, Request<R> request, Consumer<R> onReply) {
@@ -183,7 +196,7 @@ final class Client {
     }
     connection.sendRequest(encoder.apply(requestId));
     environment.schedule(
-        Environment.toNanos(environment.drawLogUniform(300, 3_000)),
+        Environment.toNanos(drawTimeoutMillis(3_000)),
         () -> fail(requestId, ErrorCode.OUTCOME_UNKNOWN, "timeout"));
   }
 

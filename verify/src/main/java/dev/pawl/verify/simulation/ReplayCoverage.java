@@ -48,6 +48,7 @@ final class ReplayCoverage {
     this.cluster = cluster;
     this.partitioner = partitioner;
     client = new Client(environment, cluster);
+    client.setMinTimeoutMillis(TIMEOUT_MILLIS);
   }
 
   /** History only expires here, so what is held after the replay was held during it. */
