@@ -17,4 +17,4 @@ Build b222fc28 documents `memory-mib=256` with up to 64 loops. That heap of 170 
 
 **Test.** `HeapPlanTest`, `RunWriterTest.theIndexOfARunIsCountedUntilItsRelease`, and in `MemoryBoundsTest`: `otherResidentDataDisplacesCachedInstances`, `theTablesOfStreamsAreChargedUntilTheReplicaCloses` and `theLargestTenantIsRefusedWhenDataThatCannotBeEvictedFillsTheHeap`.
 
-No test shows the unprotected follower. Its symptom is an exhausted heap, which needs separate JVMs, and depends on the timing of their garbage collectors.
+`MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt`, an expected failure, shows the unprotected follower.

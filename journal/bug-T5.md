@@ -16,4 +16,12 @@ voter holds. An empty history needs a voter whose log no longer starts at index 
 for a second page, so a default run ends with six during which all disks hang for 300 ms. With a planted bug that skips a callback after each page, the
 earlier simulator fails none of seeds 1 to 12, and this one 5 of seeds 1 to 6.
 
-**Not done.** If the storage deleted history early, the logs would still excuse the replay. Only the storage's own tests check its budgets.
+**Early deletion.** If the storage deleted history early, the logs still excused the replay. Now `RetentionMonitor` checks each removal of a segment or copied chunk against the sizes and times of the
+simulated disk's files (`HISTORY_IS_RETAINED`). It skips a disk that has lacked space, and allows for the clock errors of the run.
+
+| Planted bug | Seeds | Fail now |
+|---|---|---|
+| An eighth of the size budget | Default, 1 to 12 | 6 |
+| A thousandth of the age | Default, 1 to 12 | 2 |
+
+It also found a real bug, in backup seed 25: chunks that were imported twice counted twice, so history went early. d4001eeb ends those repeated imports.

@@ -6,3 +6,4 @@
 - **Fix:** Loops draw from a buffered `SecureRandom`. Seeds are recorded, so replay is unchanged.
 - **Cost and limits:** 8 secure random bytes per callback; the cost was not measured. One value still reveals the rest of its own callback's, as documented, and recorded history depends on that sequence.
 - **Test:** `GuestRandomnessTest`.
+- **Test of the limit (J29):** `GuestRandomnessTest.firstValueOfACallbackDoesNotRevealItsSecond`, expected to fail.

@@ -7,3 +7,4 @@
 - **Cost and limits:** Backups and nodes of b222fc28 lack the field.
 - **No fix is possible for those backups.** Take two clusters of b222fc28 whose nodes' clocks differ by an hour, with the same inputs, and a backup command whose own clock is right. If one instance stores `now_millis` and the other cluster's stores an equal number from its input, the items are the same bytes, and the restore must skip for only one. The backup's creation time is the command's clock, so a skip to it would not help here, and would fire every timer if only that clock was wrong. `BackupRacesTest.restoreKeepsTheTimeOfNodesThatReportNone` is expected to fail.
 - **Test:** `BackupRacesTest.restoreKeepsATimeThatIsAheadUnlessOtherTenantsShareIt`.
+- **Test of the limit:** `BackupRacesTest.restoreKeepsTheTimeOfNodesThatReportNone`, expected to fail.

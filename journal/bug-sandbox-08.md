@@ -10,3 +10,5 @@ A table is up to three quarters full and split into arrays of 64 KiB. So 32,768 
 **Cost.** With `memory-mib=2048` and 240 replicas, one tenant gets 6,144 marks in a partition. Forwarded messages that need a new mark wait at the share. A lookup reads one more array.
 
 **Test.** `MemoryBoundsTest.aTenantGetsHalfOfThePartitionsMarks`.
+
+**The reproduction** looks for `QUOTA_EXCEEDED` in the exception's text, which has no code, and so stops in its setup. A variant that prints the code holds: the refusal comes at 6,144 marks, and no node exits, also in two restarts.

@@ -54,7 +54,8 @@ class RestoreAdmissionTest implements ModuleValidator.LoadedModules, Clock {
   private void measureVersions(long poolBytes) {
     List<Version> versions =
         IntStream.rangeClosed(1, VERSION_COUNT)
-            .mapToObj(number -> new Version(number, "hash-" + number, BINARY_BYTES, 0, 1, 0, 0, 0, false))
+            .mapToObj(
+                number -> new Version(number, "hash-" + number, BINARY_BYTES, 0, 1, 0, 0, 0, false))
             .toList();
     Catalog catalog =
         Catalog.EMPTY.apply(

@@ -121,7 +121,8 @@ public final class SimulatedDisk {
    */
   public Platform createPlatform() {
     FileSystem files =
-        new SimulatedFileSystem(tree, device, threads, scheduler, TOTAL_BYTES, this::getFreeBytes, onRemoval);
+        new SimulatedFileSystem(
+            tree, device, threads, scheduler, TOTAL_BYTES, this::getFreeBytes, onRemoval);
     return new Platform(files, threads, scheduler, random);
   }
 

@@ -1,5 +1,4 @@
 package dev.pawl.storage.simulated;
-import java.util.function.Consumer;
 
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.FileHandle;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
