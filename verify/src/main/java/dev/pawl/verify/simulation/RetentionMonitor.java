@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.nio.file.Path;
@@ -78,14 +80,18 @@ final class RetentionMonitor {
     String name = getName(path);
     Matcher chunk = CHUNK_NAME.matcher(name);
     if (chunk.matches()) {
-      return Long.parseLong(chunk.group(1));
+      return parseGroup(chunk, 1);
     }
     long segmentNumber = Long.parseLong(name.replace(SEGMENT_SUFFIX, ""));
     return files.stream()
         .map(file -> BACKDATE_MARKER_NAME.matcher(getName(file)))
-        .filter(marker -> marker.matches() && Long.parseLong(marker.group(1)) >= segmentNumber)
-        .mapToLong(marker -> Long.parseLong(marker.group(2)))
+        .filter(marker -> marker.matches() && parseGroup(marker, 1) >= segmentNumber)
+        .mapToLong(marker -> parseGroup(marker, 2))
         .reduce(machine.getDisk().getModifiedMillis(path), Math::min);
+  }
+
+  private static long parseGroup(Matcher match, int group) {
+    return Long.parseLong(requireNonNull(match.group(group)));
   }
 
   private long sumBytes(List<Path> files) {
