@@ -39,6 +39,28 @@ class SegmentExpiryTest {
   }
 
   @Test
+  void markerOfALostSegmentDoesNotBackdateItsReplacement() throws IOException {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
+    Path last = node.listFiles("data/wal", ".wal").getLast();
+    long lastNumber = Long.parseLong(last.getFileName().toString().replace(".wal", ""));
+    long erasedMillis = node.getEpochMillis() - Duration.ofHours(23).toMillis();
+    node.getDisk()
+        .createPlatform()
+        .files()
+        .createFile(last.resolveSibling("backdate-" + (lastNumber + 1) + "-" + erasedMillis));
+    node.appendEntries(2, 1, 10, 100);
+    node.syncLogs();
+    node.kill();
+
+    node.getLog(1).release(200);
+    node.getLog(2).release(10);
+    node.runFor(Duration.ofHours(2));
+
+    assertThat(node.readHistory(1, 200)).isEmpty();
+    assertThat(node.readHistory(2, 10)).hasSize(10);
+  }
+
+  @Test
   void clockThatIsBrieflyBehindAtStartBackdatesNoSegment() throws IOException {
     node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
     setFutureModificationTimes();

@@ -62,6 +62,19 @@ final class BackdateMarkers {
     markers.add(marker);
   }
 
+  /** The numbers of lost segments are used again, for records that no marker must backdate. */
+  void limitMarkersTo(long lastSegmentNumber) throws IOException {
+    for (Marker marker : markers.stream().toList()) {
+      if (marker.lastSegmentNumber > lastSegmentNumber) {
+        Marker limited = new Marker(lastSegmentNumber, marker.maxWriteMillis);
+        directory.files().rename(getPath(marker), getPath(limited));
+        directory.sync();
+        markers.remove(marker);
+        markers.add(limited);
+      }
+    }
+  }
+
   void deleteMarkersBefore(long segmentNumber) throws IOException {
     for (Marker marker : markers.stream().toList()) {
       if (marker.lastSegmentNumber < segmentNumber) {

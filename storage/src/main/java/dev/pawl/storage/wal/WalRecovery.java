@@ -100,6 +100,7 @@ record WalRecovery(
               .toList());
     }
     directory.deleteUnusedFiles(segments.getFirstNumber(), activeNumber);
+    backdateMarkers.limitMarkersTo(activeNumber);
     marker.recordNumber(segments.getFirstNumber());
     try (FileHandle file = directory.openFile(directory.getSegmentPath(activeNumber))) {
       // A sync that failed in the previous process may have left pages that no later sync covers.
