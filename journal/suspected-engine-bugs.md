@@ -7,7 +7,7 @@
 | J14 | A tenant causes work that no quota charges | Reproduced; see [J14](bug-J14.md) |
 | J15 | One tenant or partition stalls others | Not reproduced, apart from [D18](bug-D18.md) and [X6](bug-X6.md) |
 | J16 | `on_upgrade` converts a state twice | Reproduced; see [J16](bug-J16.md) |
-| J21 | A follower's apply lag has no bound | Not reached |
+| J21 | A follower's apply lag has no bound | [Not reproduced](suspected-replication-bugs.md) |
 | J23 | The checkpoint throttle starves a tenant | Not reproduced |
 | J26 | Quotas are exceeded or wrongly refused | Reproduced; see [J26](bug-J26.md) |
 

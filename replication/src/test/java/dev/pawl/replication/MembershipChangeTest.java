@@ -42,6 +42,20 @@ class MembershipChangeTest {
   }
 
   @Test
+  void twoDeadVotersOfFiveAreReplaced() {
+    TestCluster cluster = TestCluster.startPlacedGroup(7, 5);
+    cluster.getNode(4).kill();
+    cluster.getNode(5).kill();
+    cluster.runFor(5_000);
+    cluster.commitCommands(1);
+    List<TestNode> voters = List.of(1, 2, 3, 6, 7).stream().map(cluster::getNode).toList();
+
+    cluster.move(voters, 1);
+
+    cluster.healAndConverge(voters);
+  }
+
+  @Test
   void deadNewcomerIsNotPromoted() {
     cluster.getNode(4).kill();
 

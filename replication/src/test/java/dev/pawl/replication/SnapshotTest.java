@@ -27,6 +27,24 @@ class SnapshotTest {
   }
 
   @Test
+  void lostLastAcknowledgementDoesNotRepeatTheSnapshot() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode follower = cluster.getNode(3);
+    follower.kill();
+    trimLeaderLog(cluster);
+    cluster.network.hold(
+        it -> it.getMessage() instanceof Message.SnapshotResponse last && last.isFinished());
+    follower.start();
+    int initialMachineCount = follower.getCreatedMachineCount();
+
+    cluster.waitUntil("the follower recovers", () -> follower.isNormal(GROUP));
+
+    assertThat(cluster.network.isHeld(_ -> true)).isTrue();
+    assertThat(follower.getCreatedMachineCount() - initialMachineCount).isLessThanOrEqualTo(2);
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
   void snapshotIncludesTheEntriesSinceTheLastFlush() {
     TestCluster cluster = TestCluster.startGroup(4, 3);
     trimLeaderLog(cluster);
