@@ -18,7 +18,11 @@ class CompactedTopicTest {
   @Test
   void producerLeavesADeposedLeaderBeforeKafkasRequestTimeout(@TempDir Path directory)
       throws Exception {
-    try (TestKafka kafka = TestKafka.start(directory, ChildJvm.SMALL_FOOTPRINT)) {
+    try (TestKafka kafka =
+        TestKafka.start(
+            directory,
+            ChildJvm.SMALL_FOOTPRINT,
+            config -> config + "broker.session.timeout.ms=9000\n")) {
       Admin admin = kafka.getAdmin();
       kafka.startNode(2);
       waitUntil(() -> KafkaCluster.await(admin.describeCluster().nodes()).size() == 2);
@@ -28,7 +32,6 @@ class CompactedTopicTest {
       try {
         KafkaCluster.await(producer.send(topic.createRecord("limit", "1")));
         kafka.pauseNode(2);
-        KafkaCluster.await(admin.unregisterBroker(2).all());
 
         assertThat(producer.send(topic.createRecord("limit", "2")))
             .succeedsWithin(KAFKA_REQUEST_TIMEOUT.minusSeconds(1));
