@@ -27,7 +27,8 @@ from spool import Spool
 
 TOPIC = re.compile(r"fleet/([A-Za-z0-9][A-Za-z0-9._-]{0,63})/(.{1,256})")
 MAX_PAYLOAD_BYTES = 4096
-MAX_BATCH_SIZE = 1000
+# A message has up to 8.7 kB of JSON, and a request at most 8 MiB.
+MAX_BATCH_SIZE = 900
 SHARED_BATCH_TIMEOUT_SECONDS = 0.5
 SPOOL_THREAD_COUNT = 32
 PERMANENT_CODES = ("NOT_FOUND", "SEQUENCE_EXPIRED", "INVALID_ARGUMENT", "TOO_LARGE")

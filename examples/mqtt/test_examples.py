@@ -78,6 +78,13 @@ class ExamplesTest(unittest.TestCase):
             report = SimpleNamespace(topic="fleet/acme/bus", payload=b"[" * depth)
             self.assertIsNone(bridge.convert_report(report))
 
+    def test_largest_batch_fits_in_one_request(self):
+        topic = "fleet/" + "t" * 64 + "/" + "\U0001f69a" * 256
+        payload = json.dumps({"counter": 2**63 - 1}).encode().ljust(bridge.MAX_PAYLOAD_BYTES)
+        message = bridge.convert_report(SimpleNamespace(topic=topic, payload=payload))
+        self.assertIsNotNone(message)
+        self.assertLessEqual(len(json.dumps([message] * bridge.MAX_BATCH_SIZE)), 8 << 20)
+
     def test_bridge_spools_refused_stream_and_sends_it_in_order(self):
         server, url = self.start_server(MessagesHandler)
         self.enterContext(mock.patch.dict(os.environ, PAWL_URL=url, PAWL_TOKEN="token"))
