@@ -200,6 +200,23 @@ class InputOptionsTest {
   }
 
   @Test
+  void refusesASecondHeaderThatMovesTheKeyAndRenamesTheOtherColumns() throws IOException {
+    String rows = "id,speed,fuel\na,41,200\n";
+    assertThatThrownBy(() -> readAll(rows + "kph,id,liters\n52,b,180\n", KEY_FIELD))
+        .hasMessageContainingAll("line 3", "second header");
+    assertThat(readAll("id,unit,fuel\na,l,200\nb,id,\nc,id,5\n", KEY_FIELD)).hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(value = "clients8/04", message = "error for the second header")
+  void refusesASecondHeaderThatHasOneKnownNameAndANumber() {
+    String input = "id,name,2024\na,b,1\nregion,id,2025\n";
+    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
+        .as("error for the second header")
+        .isNotNull();
+  }
+
+  @Test
   void refusesASecondHeaderWithANewNumericName() {
     for (String header : List.of("name,id,2025", "ID,Name,2025")) {
       assertThat(

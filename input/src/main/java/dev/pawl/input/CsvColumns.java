@@ -133,7 +133,15 @@ final class CsvColumns {
           && (hasNameBelowNumber || hasNoOtherText || hasNumericName);
     }
     return hasSeveralNames
-        && (hasAnchorName || hasNameBelowNumber || similarCount >= distinctNames.size() - 1);
+        ? hasAnchorName || hasNameBelowNumber || similarCount >= distinctNames.size() - 1
+        : fields.contains(anchorName) && hasOnlyTextBelowNumbers(fields, previousRow);
+  }
+
+  private static boolean hasOnlyTextBelowNumbers(
+      List<String> fields, @Nullable CsvRecord previousRow) {
+    return previousRow != null
+        && previousRow.getFields().stream().anyMatch(CsvHeaderFinder::isNumber)
+        && fields.stream().noneMatch(field -> field.isEmpty() || CsvHeaderFinder.isNumber(field));
   }
 
   InputRow createRow(CsvRecord record) throws IOException {
