@@ -17,6 +17,10 @@
       <artifactId>commons-compress</artifactId>
     </dependency>
     <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.pawl</groupId>
       <artifactId>pawl-backup</artifactId>
     </dependency>

@@ -22,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.OptionalLong;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -119,16 +118,8 @@ final class InputOptions {
     }
     InputStream input = isStandardInput(file) ? System.in : Files.newInputStream(file);
     try {
-      // The JDK's decoder takes a damaged header of a later member for the end of the file.
-      return isCompressed(file)
-          ? open(
-              GzipCompressorInputStream.builder()
-                  .setInputStream(input)
-                  .setDecompressConcatenated(true)
-                  .get(),
-              mayGrow,
-              isVerbatim)
-          : open(input, mayGrow, isVerbatim);
+      return open(
+          isCompressed(file) ? GzipInput.decompress(file, input) : input, mayGrow, isVerbatim);
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;

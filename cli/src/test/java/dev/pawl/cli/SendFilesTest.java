@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +138,20 @@ class SendFilesTest extends ClientCommandsTestBase {
     send(file).assertFailure("held back");
     assertThat(send(file, "--complete").assertSuccess().err()).contains("above the header");
     assertThat(getState("van-1")).isEqualTo(BOTH_PAYLOADS);
+  }
+
+  @Test
+  void namesACompressedFileThatIsTruncated() throws IOException {
+    Path file = directory.resolve("log.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(FIRST_ROWS.getBytes(UTF_8));
+    }
+    byte[] bytes = Files.readAllBytes(file);
+
+    for (int length : new int[] {5, bytes.length / 2, bytes.length - 1}) {
+      Files.write(file, Arrays.copyOf(bytes, length));
+      send(file).assertFailure(file + " is truncated");
+    }
   }
 
   @Test
