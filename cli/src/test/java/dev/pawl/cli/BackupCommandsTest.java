@@ -34,6 +34,8 @@ class BackupCommandsTest extends ClientCommandsTestBase {
     String token =
         run("token", "create", tenant, "--role", "read", "--json").parseColumn("token").getFirst();
     List<String> expected = describeTenant(cluster);
+    List<String> highestSequences =
+        run("source", "list", stream, "--json").parseColumn("highest_sequence");
     run("backup", "create", target).assertSuccess();
     sendCsv(0, 300).assertSuccess();
 
@@ -42,6 +44,9 @@ class BackupCommandsTest extends ClientCommandsTestBase {
       runOn(second, "backup", "restore", target).assertSuccess();
 
       assertThat(describeTenant(second)).isEqualTo(expected);
+      assertThat(runOn(second, "source", "list", stream, "--json").parseColumn("highest_sequence"))
+          .isNotEmpty()
+          .isEqualTo(highestSequences);
       runOn(second, "instance", "get", module, "bus-1", "--token", token).assertSuccess();
       assertThat(runOn(second, createSequencedSend()).parseColumn("applied_count"))
           .containsExactly("0");

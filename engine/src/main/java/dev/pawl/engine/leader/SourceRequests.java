@@ -146,11 +146,18 @@ final class SourceRequests {
             .limit(ListSources.PAGE_SIZE)
             .mapToObj(
                 id ->
-                    new ListedSource(
-                        id, names.find(id), marks.getSequence(marks.find(stream.id(), id))))
+new ListedSource(id, names.find(id), getHighestSequence(stream.id(), id)))
             .toList();
     call.reserveReply((long) STREAM_MARK_BYTES * sources.size());
     call.replyAfterConfirmation(new ListedSources(sources));
+  }
+
+  /** A restore into another partition count has moved the earlier sequences into filters. */
+  private long getHighestSequence(int streamId, long sourceId) {
+    SourceMarks marks = leader.state().getMarks();
+    return filters.listFilters(streamId, sourceId).stream()
+        .mapToLong(SourceFilter::sequence)
+        .reduce(marks.getSequence(marks.find(streamId, sourceId)), Math::max);
   }
 
   void deleteSource(Call call, ActiveStream stream, DeleteSource request) {
