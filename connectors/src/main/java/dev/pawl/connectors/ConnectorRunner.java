@@ -95,14 +95,17 @@ abstract class ConnectorRunner implements Callable<Integer> {
       return;
     }
     isStopping = true;
-    if (!stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+    boolean hasCommitted =
+        stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    if (!hasCommitted) {
       LOG.error(
           "Connector {} did not commit its progress within {} s of the signal; start it again under the same --name",
           name,
           SHUTDOWN_TIMEOUT_SECONDS);
-      // In a shutdown hook, only halt can replace the signal's exit status.
-      Runtime.getRuntime().halt(1);
     }
+    // In a shutdown hook, only halt can replace the signal's exit status. That status thus remains
+    // only if the signal came before this hook was registered.
+    Runtime.getRuntime().halt(hasCommitted ? 0 : 1);
   }
 
   private Map<String, Object> readKafkaProperties() throws IOException {

@@ -111,7 +111,11 @@ final class KafkaSink {
               .withShard(options.shard())
               .withCursor(committedCursor);
       try (OutputConsumer consumer = client.createConsumer(consumerOptions)) {
-        if (copyWhileVerified(consumer, isStopping)) {
+        if (committedCursor != null && isCursorLossAccepted()) {
+          // The subscription is then at the later of the two cursors in each partition.
+          PawlClient.await(consumer.commitAsync(committedCursor));
+          committedCursor = null;
+        } else if (copyWhileVerified(consumer, isStopping)) {
           if (committedCursor != null) {
             // A sink under another name, as after a change of the shards, then repeats no output.
             PawlClient.await(consumer.commitAsync(committedCursor));
@@ -224,7 +228,27 @@ final class KafkaSink {
     committedEndOffsets = endOffsets;
   }
 
+  private boolean isCursorLossAccepted() {
+    return !writtenOutputs.isEmpty() && options.acceptedLosses().contains(getCursorLossId());
+  }
+
+  /** The end offsets do not change until the cursor has passed all {@link WrittenOutputs}. */
+  private String getCursorLossId() {
+    return "cursor:" + committedEndOffsets.stream().mapToLong(Long::longValue).sum();
+  }
+
   private PawlException addRemedy(PawlException cursorError) {
+    if (cursorError.getCode() == ErrorCode.CURSOR_EXPIRED
+        && !writtenOutputs.isEmpty()
+        && !isCursorLossAccepted()) {
+      return new PawlException(
+          ErrorCode.CURSOR_EXPIRED,
+          ("Kafka has lost the latest cursor of sink '%s', so it cannot verify that topic '%s' has"
+                  + " the outputs that Pawl has released (%s); start the sink with"
+                  + " --accept-data-loss=%s to go on without repeating any")
+              .formatted(
+                  options.name(), options.topic(), cursorError.getMessage(), getCursorLossId()));
+    }
     return new PawlException(
         cursorError.getCode(),
         "sink '%s' cannot continue from its cursor: %s; use another --name to go on from the committed cursor of subscription '%s'"

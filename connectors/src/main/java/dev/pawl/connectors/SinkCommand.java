@@ -42,7 +42,7 @@ final class SinkCommand extends ConnectorRunner {
 
   @Option(
       names = "--accept-data-loss",
-      paramLabel = "PARTITION:OFFSET:ID",
+      paramLabel = "LOSS",
       split = ",",
       description = "Goes on after the loss that an error names, and after no other.")
   private Set<String> acceptedLosses = new HashSet<>();

@@ -31,6 +31,44 @@ class SinkRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
+  void outputsAreNotRepeatedAfterALostCursorHasReleasedSome() throws Exception {
+    Route route = createStream("released");
+    createPartition("released");
+    copyOutput(route, "first");
+    long sizeBytes = kafka.getSegmentBytes("pawl-cursor-released");
+    copyOutput(route, "second");
+    kafka.truncateSegment("pawl-cursor-released", sizeBytes);
+    // The sink has written this output too, but has died before it committed the subscription.
+    Output written = emitOutput(route, "written");
+    try (var producer = kafka.getClients().createProducer(Map.of());
+        OutputTopic topic = new OutputTopic(kafka.getClients(), "released", "released")) {
+      producer.send(topic.createRecord(written)).get();
+    }
+    assertThat(waitForExit(startSink(route))).isEqualTo(1);
+    Matcher option = Pattern.compile("--accept-data-loss=\\S+").matcher(getLogText());
+    assertThat(option.find()).as("the error names an option").isTrue();
+
+    copyOutput(route, "third", option.group());
+    copyOutput(route, "fourth");
+
+    assertThat(readOutputIds("released")).hasSize(5).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void exitStatusAfterACommitDiffersFromThatOfAnUnhandledSigterm() throws Exception {
+    Route route = createStream("status");
+    createPartition("status");
+    Output output = emitOutput(route, "key");
+    ChildJvm sink = startSink(route);
+    waitForOutput(output);
+
+    sink.stop();
+
+    assertThat(waitForExit(sink)).isZero();
+    assertThat(readUncommittedOutputs(route)).isEmpty();
+  }
+
+  @Test
   void outputThatWasCommittedWithoutItsCursorIsNotRepeated() throws Exception {
     Route route = createStream("partial");
     createPartition("partial");
