@@ -132,12 +132,12 @@ public final class NodeCommand {
     List<Address> addresses = credentials.addresses();
     Path root = cluster.getDataDirectory();
     if (root != null) {
-      addresses = new ClusterDirectory(root).listNodeAddresses();
+      addresses = AddressChange.selectAddresses(new ClusterDirectory(root), credentials);
     }
     SortedSet<Integer> missingIds =
         AddressChange.setAddress(credentials.withAddresses(addresses), nodeId, address);
     if (root != null) {
-      new ClusterDirectory(root).setAddress(nodeId, address);
+      new ClusterDirectory(root).setAddress(nodeId, address, addresses);
     }
     getCommandLine()
         .getOut()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.pawl.cli.Pawl;
+import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.local.Ports;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -213,6 +215,32 @@ class ClusterCommandsTest {
     assertThat(runPawl("tenant list --data-dir DIR/copy")).contains("copied");
     assertThat(runPawl("tenant list --data-dir DIR")).doesNotContain("copied");
     assertThat(getStatus().get("healthy").asBoolean()).isTrue();
+  }
+
+  @Test
+  void copyAtTheAddressesOfRemovedNodesNeverReachesTheOriginal() throws IOException {
+    int port = Ports.findFreeRange(6);
+    runPawl("cluster up --data-dir DIR --partitions 4 --base-port " + port + SMALL_NODES);
+    runPawl("cluster down --data-dir DIR");
+    copyCluster(port);
+    runPawl("cluster up --data-dir DIR");
+    assertFails("cluster up --data-dir DIR/copy", 1, "node set-address 3");
+    // The credentials keep the addresses of removed nodes.
+    List<String> addresses =
+        IntStream.range(port, port + 6).mapToObj(number -> "127.0.0.1:" + number).toList();
+    Path credentials = directory.resolve("copy/client.properties");
+    Files.writeString(
+        credentials,
+        Files.readString(credentials)
+            .replaceFirst("(?m)^address.*", "address=" + String.join(",", addresses)));
+    Files.writeString(directory.resolve("copy/last-node-id"), "6");
+
+    assertThat(runPawl("node set-address 1 %s --data-dir DIR/copy".formatted(addresses.get(3))))
+        .contains("nodes [2, 3]");
+
+    assertThat(new ClusterDirectory(directory.resolve("copy")).readCredentials().addresses())
+        .map(Object::toString)
+        .containsExactlyInAnyOrderElementsOf(addresses.subList(3, 6));
   }
 
   @Test

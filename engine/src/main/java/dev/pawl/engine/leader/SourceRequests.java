@@ -145,8 +145,7 @@ final class SourceRequests {
             .sorted()
             .limit(ListSources.PAGE_SIZE)
             .mapToObj(
-                id ->
-new ListedSource(id, names.find(id), getHighestSequence(stream.id(), id)))
+                id -> new ListedSource(id, names.find(id), getHighestSequence(stream.id(), id)))
             .toList();
     call.reserveReply((long) STREAM_MARK_BYTES * sources.size());
     call.replyAfterConfirmation(new ListedSources(sources));

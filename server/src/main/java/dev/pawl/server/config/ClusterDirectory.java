@@ -214,9 +214,13 @@ public record ClusterDirectory(Path root) {
         : configured;
   }
 
-  /** Puts a node's new address into the credentials, and into its files if they are here. */
-  public void setAddress(int nodeId, Address address) throws IOException {
-    Set<Address> addresses = new LinkedHashSet<>(listNodeAddresses());
+  /**
+   * Puts a node's new address into the credentials, and into its files if they are here. The
+   * credentials keep no other address than those in {@code nodeAddresses}.
+   */
+  public void setAddress(int nodeId, Address address, List<Address> nodeAddresses)
+      throws IOException {
+    Set<Address> addresses = new LinkedHashSet<>(nodeAddresses);
     Path file = getConfigFile(nodeId);
     if (Files.exists(file)) {
       Address oldAddress = NodeConfig.read(file).address();

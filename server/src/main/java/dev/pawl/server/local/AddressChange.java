@@ -8,16 +8,43 @@ import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.Credentials;
+import dev.pawl.server.config.NodeConfig;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** Registers a node's new address: in the catalog or, if that has no leader, with every node. */
 public final class AddressChange {
   private AddressChange() {}
+
+  /**
+   * Returns the addresses at which to reach the nodes of {@code directory}. A copy's credentials
+   * can agree with its files and still list the original, if it runs where removed nodes did. Its
+   * nodes then report the original's addresses as their registered ones.
+   */
+  public static List<Address> selectAddresses(ClusterDirectory directory, Credentials credentials)
+      throws IOException {
+    List<Address> listed = directory.listNodeAddresses();
+    List<Address> configured =
+        directory.readNodeConfigs().stream().map(NodeConfig::address).toList();
+    if (configured.isEmpty() || configured.containsAll(listed)) {
+      return listed;
+    }
+    boolean listsOriginal =
+        new ClusterOperator(credentials.withAddresses(configured))
+            .pollNodes().values().stream()
+                .map(NodeStatus::registeredAddress)
+                .filter(Objects::nonNull)
+                .map(Address::parse)
+                .anyMatch(listed::contains);
+    return listsOriginal ? configured : listed;
+  }
 
   /** Returns the members whose addresses must also be set before this one takes effect. */
   public static SortedSet<Integer> setAddress(

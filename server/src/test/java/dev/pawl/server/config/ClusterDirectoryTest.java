@@ -26,7 +26,7 @@ class ClusterDirectoryTest {
     ClusterDirectory directory = createTwoNodes(root);
     Files.delete(directory.getConfigFile(1));
 
-    directory.setAddress(2, Address.parse("127.0.0.1:7409"));
+    directory.setAddress(2, Address.parse("127.0.0.1:7409"), directory.listNodeAddresses());
 
     assertThat(directory.readCredentials().addresses())
         .containsExactly(Address.parse("127.0.0.1:7401"), Address.parse("127.0.0.1:7409"));
@@ -178,7 +178,10 @@ class ClusterDirectoryTest {
     Path trustFile = directory.getConfigDirectory(2).resolve("ca.pem");
     Files.writeString(trustFile, rotatedAuthority);
 
-    assertThatThrownBy(() -> directory.setAddress(2, Address.parse("127.0.0.1:7409")))
+    assertThatThrownBy(
+            () ->
+                directory.setAddress(
+                    2, Address.parse("127.0.0.1:7409"), directory.listNodeAddresses()))
         .hasMessageContaining("lacks the authority");
     assertThatThrownBy(() -> addThirdNode(directory)).hasMessageContaining("lacks the authority");
     assertThat(trustFile).hasContent(rotatedAuthority);
