@@ -15,9 +15,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Registers a node's new address: in the catalog or, if that has no leader, with every node. */
 public final class AddressChange {
@@ -39,8 +39,7 @@ public final class AddressChange {
     boolean listsOriginal =
         new ClusterOperator(credentials.withAddresses(configured))
             .pollNodes().values().stream()
-                .map(NodeStatus::registeredAddress)
-                .filter(Objects::nonNull)
+                .flatMap(status -> Stream.ofNullable(status.registeredAddress()))
                 .map(Address::parse)
                 .anyMatch(listed::contains);
     return listsOriginal ? configured : listed;
