@@ -61,7 +61,8 @@ final class PooledBatch {
     } catch (PawlException e) {
       callback.rejectUnsent(submittedCount, e);
     }
-    return callback.getFuture().whenComplete((results, error) -> releaseChains());
+    // A stage that the caller has cancelled or timed out would skip its action.
+    return callback.getFuture().whenComplete((results, error) -> releaseChains()).copy();
   }
 
   private void submitChunk(int[] partitions) {

@@ -252,6 +252,20 @@ class ProducerTest extends FakeClusterTestBase {
   }
 
   @Test
+  void batchWhoseFutureIsCancelledLeavesItsSourceForReuse() {
+    Producer producer = client.createProducer();
+    IntStream.rangeClosed(1, FakeCluster.PARTITION_COUNT).forEach(cluster.unavailablePartitions::add);
+    assertThat(producer.sendBatch(1, createMessages("a")).cancel(false)).isTrue();
+    cluster.unavailablePartitions.clear();
+    producer.flush();
+
+    producer.sendBatch(1, createMessages("b")).join();
+
+    assertThat(cluster.getPayloads()).containsExactly("a", "b");
+    assertThat(cluster.getMarkCount()).isEqualTo(1);
+  }
+
+  @Test
   void refusedBatchFailsNoOtherBatch() {
     Producer producer = client.createProducer();
     cluster.refusedPayloads.add("a");
