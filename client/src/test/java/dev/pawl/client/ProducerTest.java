@@ -254,7 +254,8 @@ class ProducerTest extends FakeClusterTestBase {
   @Test
   void batchWhoseFutureIsCancelledLeavesItsSourceForReuse() {
     Producer producer = client.createProducer();
-    IntStream.rangeClosed(1, FakeCluster.PARTITION_COUNT).forEach(cluster.unavailablePartitions::add);
+    IntStream.rangeClosed(1, FakeCluster.PARTITION_COUNT)
+        .forEach(cluster.unavailablePartitions::add);
     assertThat(producer.sendBatch(1, createMessages("a")).cancel(false)).isTrue();
     cluster.unavailablePartitions.clear();
     producer.flush();

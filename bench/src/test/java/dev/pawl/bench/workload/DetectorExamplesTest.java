@@ -487,6 +487,15 @@ class DetectorExamplesTest {
   }
 
   @Test
+  @ExpectedFailure(value = "fatigue-edge", message = "alerts of the trip")
+  void wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt() throws Exception {
+    Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(6).park(360, 60);
+    assertThat(getAlerts(DRIVER_FATIGUE, trip.shiftTime(451, 3, -2_774)))
+        .as("alerts of the trip")
+        .hasSize(1);
+  }
+
+  @Test
   void consecutiveWrongTimesInsideASilentBreakDoNotEndIt() throws Exception {
     Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(12).shiftTime(150, 2, 7_200);
     assertThat(getAlerts(DRIVER_FATIGUE, trip.remove(240, 60))).isEmpty();
