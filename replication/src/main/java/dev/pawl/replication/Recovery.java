@@ -76,7 +76,7 @@ final class Recovery {
         && !isSnapshotRequestAnswered;
   }
 
-  /** The leader has sent a snapshot, or has started to send its whole log instead. */
+  /** This term's leader has sent a snapshot, or has started to send its whole log instead. */
   void onSnapshotRequestAnswered() {
     isSnapshotRequestAnswered = true;
   }
@@ -185,6 +185,7 @@ final class Recovery {
   }
 
   void onTermChanged() {
+    isSnapshotRequestAnswered = false;
     target = null;
   }
 

@@ -297,22 +297,27 @@ final class Replicator {
     isEmpty = index == 0;
     if (index < rejected.committed().index()) {
       onDivergence(rejected.committed());
-    } else if (index < log.getBaseIndex() || (isEmpty && needsHistoryCopy() && group.isServing())) {
+    } else if (needsHistoryCopy() && group.isServing()) {
       startSnapshot(false);
-    } else if (!(isEmpty && needsHistoryCopy() && canServeWithoutEmptyFollowers())) {
+    } else if (needsHistoryCopy() && canServeWithoutEmptyFollowers()) {
+      return; // The follower rejects each heartbeat, until one arrives after this term's commit.
+    } else if (index < log.getBaseIndex()) {
+      startSnapshot(false);
+    } else {
       startProbe(index + 1);
     }
   }
 
   /**
-   * Returns whether an empty follower starts with a snapshot even if this log is untrimmed. Entries
-   * of earlier terms may lack inputs, which only a {@link HistoryCopy} gets from the other
+   * Returns whether the follower is empty, and needs a snapshot that covers all earlier terms.
+   * Their entries may lack inputs, which only a {@link HistoryCopy} gets from the other
    * replicas.
    */
   private boolean needsHistoryCopy() {
-    return host.isHistoryCopyEnabled
+    return isEmpty
+        && host.isHistoryCopyEnabled
         && group.id != ReplicaHost.CATALOG_GROUP_ID
-        && log.getPosition(1).term() != group.getTerm();
+        && (log.getBaseIndex() > 0 || log.getPosition(1).term() != group.getTerm());
   }
 
   /**
@@ -382,7 +387,9 @@ final class Replicator {
     cancelInFlight();
     isProbing = false;
     log.startRetention(nodeId);
-    snapshotSender = new SnapshotSender(group, this::send, isForced, isPaused && !isForced);
+    long minTerm = needsHistoryCopy() && group.isServing() && !isPaused ? group.getTerm() : 0;
+    snapshotSender =
+        new SnapshotSender(group, this::send, isForced, isPaused && !isForced, minTerm);
     group.activate();
   }
 

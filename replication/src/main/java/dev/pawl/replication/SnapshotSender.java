@@ -5,6 +5,7 @@ import dev.pawl.replication.Message.SnapshotResponse;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.SnapshotStore;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,17 @@ final class SnapshotSender {
   /** A follower with a hung disk releases its transfer permit after this many repetitions. */
   private static final int MAX_RESEND_COUNT = 10;
 
+  /** How long a transfer waits for a flush that reaches {@link #minTerm}. */
+  private static final long MIN_TERM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final Group group;
   private final HostContext host;
   private final Consumer<Message> follower;
   private final long transferId;
   private final boolean isForced;
   private final boolean isShrinking;
+  private final long minTerm;
+  private long minTermDeadlineNanos;
   private boolean hasPermit;
 
   /** The entry that the snapshot should include. */
@@ -37,7 +43,8 @@ final class SnapshotSender {
   private boolean isReading;
   private boolean isFinished;
 
-  SnapshotSender(Group group, Consumer<Message> follower, boolean isForced, boolean isShrinking) {
+  SnapshotSender(Group group, Consumer<Message> follower, boolean isForced, boolean isShrinking, long minTerm) {
+    this.minTerm = minTerm;
     this.group = group;
     this.follower = follower;
     this.isForced = isForced;
@@ -109,6 +116,7 @@ final class SnapshotSender {
         return false;
       }
       hasPermit = true;
+      minTermDeadlineNanos = host.getNowNanos() + MIN_TERM_TIMEOUT_NANOS;
       requestFlush();
     }
     StoreCut cut = group.log.getStoredCut();
@@ -120,7 +128,7 @@ final class SnapshotSender {
       }
       requestFlush();
     }
-    return !cut.hasReferences() && (cut.position().index() >= flushIndex || hasTimedOut);
+    return !cut.hasReferences() && (cut.position().term() >= minTerm || host.getNowNanos() >= minTermDeadlineNanos) && (cut.position().index() >= flushIndex || hasTimedOut);
   }
 
   private void requestFlush() {

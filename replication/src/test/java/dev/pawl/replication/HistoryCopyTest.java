@@ -88,14 +88,17 @@ class HistoryCopyTest {
     }
   }
 
-  @Test
-  void diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers() {
+  /** 500 commands trim the logs. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "500, 1", "500, 2"})
+  void diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers(int earlierCommandCount, int lastDeferredId) {
     TestCluster cluster = createCluster();
+    cluster.commitCommands(earlierCommandCount);
     List<TestNode> voters = cluster.getNodes().subList(0, 3);
     cluster.runFor(2_000);
     cluster.waitForLeader().getHost().transferLeadership(GROUP, 3);
     cluster.waitUntil("node 3 leads", () -> cluster.getNode(3).isLeading(GROUP));
-    for (TestNode slow : voters.subList(0, 2)) {
+    for (TestNode slow : List.of(cluster.getNode(3 - lastDeferredId), cluster.getNode(lastDeferredId))) {
       slow.disk.setExtraLatencyNanos(5_000_000);
       cluster.runFor(11_000);
       for (int count = 0; count < 8; count++) {
@@ -117,6 +120,35 @@ class HistoryCopyTest {
       assertThat(cluster.getNode(3).readEntry(GROUP, index).type())
           .isNotEqualTo(LogEntry.COMMAND_WITHOUT_INPUTS);
     }
+  }
+
+  @Test
+  void changeOfLeaderWhileAReplicaReceivesTheWholeLogLosesNoInput() {
+    TestCluster cluster = createCluster();
+    cluster.runFor(2_000);
+    for (int count = 0; count < 30; count++) {
+      cluster.commitCommands(1);
+      cluster.runFor(30);
+    }
+    cluster.runFor(300);
+    TestNode leader = cluster.waitForLeader();
+    long index = leader.getStatus(GROUP).commitIndex();
+    TestNode deferred = findDeferredNode(cluster, index);
+    TestNode rebuilt = cluster.getNode(6 - leader.id - deferred.id);
+
+    rebuilt.loseDisk(GROUP);
+    rebuilt.getHost().setHistoryCopyEnabled(true);
+    rebuilt.disk.setExtraLatencyNanos(100_000_000);
+    cluster.waitUntil("an entry arrives", () -> rebuilt.getStatus(GROUP).lastIndex() > 0);
+    cluster.network.cutLink(leader, rebuilt);
+    leader.getHost().transferLeadership(GROUP, deferred.id);
+    cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
+    assertThat(rebuilt.getStatus(GROUP).lastIndex()).isLessThan(index);
+    rebuilt.disk.setExtraLatencyNanos(0);
+    cluster.network.heal();
+    cluster.runFor(10_000);
+
+    assertThat(rebuilt.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
   }
 
   @Test
