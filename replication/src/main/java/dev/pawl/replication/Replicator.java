@@ -310,8 +310,7 @@ final class Replicator {
 
   /**
    * Returns whether the follower is empty, and needs a snapshot that covers all earlier terms.
-   * Their entries may lack inputs, which only a {@link HistoryCopy} gets from the other
-   * replicas.
+   * Their entries may lack inputs, which only a {@link HistoryCopy} gets from the other replicas.
    */
   private boolean needsHistoryCopy() {
     return isEmpty

@@ -43,7 +43,12 @@ final class SnapshotSender {
   private boolean isReading;
   private boolean isFinished;
 
-  SnapshotSender(Group group, Consumer<Message> follower, boolean isForced, boolean isShrinking, long minTerm) {
+  SnapshotSender(
+      Group group,
+      Consumer<Message> follower,
+      boolean isForced,
+      boolean isShrinking,
+      long minTerm) {
     this.minTerm = minTerm;
     this.group = group;
     this.follower = follower;
@@ -128,7 +133,9 @@ final class SnapshotSender {
       }
       requestFlush();
     }
-    return !cut.hasReferences() && (cut.position().term() >= minTerm || host.getNowNanos() >= minTermDeadlineNanos) && (cut.position().index() >= flushIndex || hasTimedOut);
+    return !cut.hasReferences()
+        && (cut.position().term() >= minTerm || host.getNowNanos() >= minTermDeadlineNanos)
+        && (cut.position().index() >= flushIndex || hasTimedOut);
   }
 
   private void requestFlush() {

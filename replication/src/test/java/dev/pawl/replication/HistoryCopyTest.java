@@ -91,14 +91,16 @@ class HistoryCopyTest {
   /** 500 commands trim the logs. */
   @ParameterizedTest
   @CsvSource({"0, 1", "0, 2", "500, 1", "500, 2"})
-  void diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers(int earlierCommandCount, int lastDeferredId) {
+  void diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers(
+      int earlierCommandCount, int lastDeferredId) {
     TestCluster cluster = createCluster();
     cluster.commitCommands(earlierCommandCount);
     List<TestNode> voters = cluster.getNodes().subList(0, 3);
     cluster.runFor(2_000);
     cluster.waitForLeader().getHost().transferLeadership(GROUP, 3);
     cluster.waitUntil("node 3 leads", () -> cluster.getNode(3).isLeading(GROUP));
-    for (TestNode slow : List.of(cluster.getNode(3 - lastDeferredId), cluster.getNode(lastDeferredId))) {
+    for (TestNode slow :
+        List.of(cluster.getNode(3 - lastDeferredId), cluster.getNode(lastDeferredId))) {
       slow.disk.setExtraLatencyNanos(5_000_000);
       cluster.runFor(11_000);
       for (int count = 0; count < 8; count++) {

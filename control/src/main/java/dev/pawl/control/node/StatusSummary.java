@@ -136,6 +136,8 @@ final class StatusSummary {
     Set<Integer> normalIds = new HashSet<>(status.groupIds());
     status.recoveringGroupIds().forEach(normalIds::remove);
     abnormalIds.removeAll(normalIds);
+    // A replica that a move replaces may be a voter until the move has settled.
+    status.recoveringGroupIds().stream().filter(assignedIds::contains).forEach(abnormalIds::add);
     if (!status.isCatalogCurrent()) {
       problems.add("Node %d has not caught up with the catalog.".formatted(nodeId));
     } else if (!abnormalIds.isEmpty()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
@@ -61,6 +62,24 @@ class HistoryCopyWaitTest {
     cluster.waitUntil(status -> status.members().size() == 3);
 
     checkCopyIsComplete(4);
+  }
+
+  @Test
+  void statusCountsARecoveringReplicaThatAMoveReplaces() {
+    cluster.getDisk(4).setExtraLatencyNanos(DISK_LATENCY_NANOS);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
+    cluster.callCatalog(new RemoveNodes(List.of(3)));
+    cluster.waitUntil(status -> status.movingPartitionCount() > 0 && status.isEveryReplicaNormal());
+
+    cluster.kill(3);
+    cluster.start(3);
+    cluster.events.runFor(2_000);
+
+    ClusterStatus status = cluster.waitUntil(_ -> true);
+    assertThat(status.movingPartitionCount()).isEqualTo(1);
+    assertThat(status.problems()).contains("Node 3 has 1 replicas that have not caught up.");
+    assertThat(status.isEveryReplicaNormal()).isFalse();
+    cluster.waitUntilHealthy();
   }
 
   /** A second copy of the 30 MB that it has would take the budget of older history. */
