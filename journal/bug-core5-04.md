@@ -5,4 +5,4 @@
 - **Cause:** Only the leader knew that it did not commit, or that a stream refused messages.
 - **Fix:** It logs both in the unused fields of `NOTE_REVISION`, which older nodes ignore. Followers keep these `OutageNotes` in memory.
 - **Cost and limits:** One or two records per outage, in partitions with timers. A successor misses a note that it never received, or that was flushed before its own restart.
-- **Test:** `TimeTest.newLeaderHoldsTimersForTheOutageOfAStream`. The case of hung disks has no test.
+- **Test:** `TimeTest.newLeaderHoldsTimersForTheOutageOfAStream`. `TimeTest.runningFollowerHoldsTimersForAnOutageOfItsLeader` covers hung disks.

@@ -47,6 +47,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   /** The entries at the end of the log that a restart has yet to apply. */
   int unappliedCount;
 
+  int leaderId = NO_NODE;
   boolean hasCapacity = true;
   boolean isOutOfSpace;
   boolean isStalled;
@@ -98,7 +99,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
 
   @Override
   public int getLeaderId() {
-    return NO_NODE;
+    return leaderId;
   }
 
   @Override

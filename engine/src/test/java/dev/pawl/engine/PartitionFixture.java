@@ -60,6 +60,9 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   StateMachine partition;
   boolean isFlushEnabled = true;
   int applyWaitCount;
+  private Engine followerEngine;
+  private StateMachine follower;
+  private int followerEntryCount;
   private long monotonicNanos;
   private long lastRequestId;
   private int flushedEntryCount;
@@ -78,11 +81,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
    * Rebuilds the partition from its store and log, as a follower would, and makes it the leader.
    */
   void restart() {
-    ScriptedGuests guests = new ScriptedGuests();
-    engine =
-        new Engine(
-            configFactory.get(), this, new SplittableRandom(lastRequestId), guests, guests, this);
-    engine.setDefinitions(catalog);
+    engine = createEngine();
     partition = engine.create(1, replica);
     replica.runStoreCallbacks();
     while (partition.needsFlushToLoad()) {
@@ -113,6 +112,46 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     runTurns(1);
   }
 
+  /**
+   * Starts a second engine, which applies the log in each turn unless the leader is stalled. It
+   * shares the leader's store, so nothing may be flushed before {@link #promoteFollower}.
+   */
+  void startFollower() {
+    replica.leaderId = 1;
+    followerEngine = createEngine();
+    follower = followerEngine.create(1, replica);
+    replica.runStoreCallbacks();
+    runTurns(2);
+  }
+
+  void promoteFollower() {
+    runFollowerTurn();
+    engine = followerEngine;
+    partition = follower;
+    follower = null;
+    partition.onLeadershipGained();
+    runTurns(1);
+  }
+
+  private void runFollowerTurn() {
+    while (!replica.isStalled && followerEntryCount < replica.log.size()) {
+      if (follower.apply(followerEntryCount + 1, replica.log.get(followerEntryCount))) {
+        followerEntryCount++;
+      }
+      replica.runStoreCallbacks();
+    }
+    followerEngine.endTurn();
+  }
+
+  private Engine createEngine() {
+    ScriptedGuests guests = new ScriptedGuests();
+    Engine created =
+        new Engine(
+            configFactory.get(), this, new SplittableRandom(lastRequestId), guests, guests, this);
+    created.setDefinitions(catalog);
+    return created;
+  }
+
   void changeCatalog(Consumer<FakeCatalog> change) {
     change.accept(catalog);
     engine.setDefinitions(catalog);
@@ -139,6 +178,9 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
         engine.onClientFrame(new ForwardSession(1, this), forwardFrames.remove());
       }
       engine.endTurn();
+      if (follower != null) {
+        runFollowerTurn();
+      }
       replica.commit();
       replica.runStoreCallbacks();
       if (isFlushEnabled && replica.isFlushRequested) {

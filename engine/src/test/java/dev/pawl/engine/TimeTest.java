@@ -146,6 +146,59 @@ class TimeTest {
     assertRetriedReportPrecedesTimers(5_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"capacity, 0", "capacity, 100", "clock, 0", "clock, 100", "stall, 0", "stall, 100"})
+  void runningFollowerHoldsTimersForAnOutageOfItsLeader(String cause, long handoverDelayMillis) {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    fixture.startFollower();
+    switch (cause) {
+      case "capacity" -> fixture.replica.hasCapacity = false;
+      case "clock" -> fixture.replica.clockCheck = () -> false;
+      default -> fixture.replica.isStalled = true;
+    }
+    fixture.runFor(8_000);
+    fixture.replica.hasCapacity = true;
+    fixture.replica.clockCheck = () -> true;
+    fixture.replica.isStalled = false;
+    fixture.runFor(handoverDelayMillis);
+
+    fixture.promoteFollower();
+
+    assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @Test
+  void outageThatSpansAHandoverIsHeldForItsWholeDuration() {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    fixture.startFollower();
+    fixture.replica.hasCapacity = false;
+    int entryCount = fixture.replica.log.size();
+    fixture.runFor(4_000);
+    assertThat(fixture.replica.log).hasSize(entryCount + 1);
+    fixture.promoteFollower();
+    fixture.runFor(4_000);
+    fixture.replica.hasCapacity = true;
+
+    assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @Test
+  void runningFollowerDoesNotRepeatAFinishedHold() {
+    fixture.send(1, "k", "timer 1 20000");
+    fixture.startFollower();
+    fixture.replica.hasCapacity = false;
+    fixture.runFor(8_000);
+    fixture.replica.hasCapacity = true;
+    fixture.runFor(11_000);
+
+    fixture.promoteFollower();
+
+    fixture.runFor(1_100);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
   @Test
   void restoreIsAnOutageOfItsStreams() {
     fixture.send(1, "reporting", "timer 1 100");

@@ -36,6 +36,7 @@ final class TimerDispatch {
   private final StreamOutages outages;
   private final Wakeups wakeups;
   private final StallNote stallNote = new StallNote();
+  private final PartitionOutageNotes partitionNotes;
 
   TimerDispatch(
       LeaderContext leader,
@@ -49,6 +50,7 @@ final class TimerDispatch {
     this.callbacks = callbacks;
     this.quotas = quotas;
     wakeups = leader.state().getWakeups();
+    partitionNotes = new PartitionOutageNotes(leader, hold);
   }
 
   void dispatchDueWakeups() {
@@ -97,9 +99,11 @@ final class TimerDispatch {
       hold.onStalled();
       return Long.MIN_VALUE;
     } else if (wakeups.hasTimers() && !leader.canRunCallbacks()) {
+      partitionNotes.onUnavailable(getNowNanos());
       return Long.MIN_VALUE;
     }
     hold.onAvailable(getNowNanos(), leader.loop().clock().getEpochMillis());
+    partitionNotes.onAvailable(getNowNanos());
     if (!wakeups.hasTimers()) {
       return Long.MIN_VALUE;
     } else if (getNowNanos() >= hold.getEndNanos()) {

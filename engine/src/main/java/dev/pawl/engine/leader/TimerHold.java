@@ -95,12 +95,23 @@ public final class TimerHold {
 
   /** Reports that the leader does not commit, which it notices only after some time. */
   void onStalled() {
-    undetectedMillis = MIN_OUTAGE_MILLIS;
+    undetectedMillis = Math.max(undetectedMillis, MIN_OUTAGE_MILLIS);
+  }
+
+  /** Reports that the current outage has lasted for at least {@code outageMillis}. */
+  void onOutageInherited(long nowNanos, long epochMillis, long outageMillis) {
+    undetectedMillis =
+        Math.max(undetectedMillis, outageMillis - getGapMillis(nowNanos, epochMillis));
+  }
+
+  /** Returns the time since the partition last took messages. */
+  long getOutageMillis(long nowNanos, long epochMillis) {
+    return getGapMillis(nowNanos, epochMillis) + undetectedMillis;
   }
 
   /** Reports that the partition takes messages. */
   void onAvailable(long nowNanos, long epochMillis) {
-    extend(nowNanos, getGapMillis(nowNanos, epochMillis) + undetectedMillis);
+    extend(nowNanos, getOutageMillis(nowNanos, epochMillis));
     undetectedMillis = 0;
     availableNanos = nowNanos;
     availableEpochMillis = epochMillis;
@@ -136,7 +147,8 @@ public final class TimerHold {
         TimeUnit.NANOSECONDS.toMillis(nowNanos - availableNanos), epochMillis - sinceEpochMillis);
   }
 
-  private void extend(long nowNanos, long outageMillis) {
+  /** Delays timers from {@code nowNanos} on, as after an outage of {@code outageMillis}. */
+  void extend(long nowNanos, long outageMillis) {
     if (state.getWakeups().hasTimers()) {
       long newEndNanos = Math.max(endNanos, nowNanos + getHoldNanos(outageMillis));
       periodHoldNanos += newEndNanos - Math.max(endNanos, nowNanos);

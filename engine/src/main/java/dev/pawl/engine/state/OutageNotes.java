@@ -3,6 +3,7 @@ package dev.pawl.engine.state;
 import dev.pawl.engine.log.LogRecord;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outages that leaders have logged, so that a successor holds timers for them. A note is a
@@ -19,9 +20,17 @@ public final class OutageNotes {
   /** The stream's outage has ended, and its timers wait for {@code value} milliseconds. */
   public static final int STREAM_HOLD = 3;
 
+  /** The leader has run no callback for {@code value} milliseconds, although it can commit. */
+  public static final int PARTITION_OUTAGE = 4;
+
+  /** The partition's outage has ended, and its timers wait for {@code value} milliseconds. */
+  public static final int PARTITION_HOLD = 5;
+
   private final Map<Integer, Long> startMillisByStreamId = new TreeMap<>();
   private final Map<Integer, Long> holdEndMillisByStreamId = new TreeMap<>();
   private long stallCount;
+  private @Nullable Long partitionStartMillis;
+  private long partitionHoldEndMillis;
 
   void apply(LogRecord note, long timeMillis) {
     switch ((int) note.getId()) {
@@ -33,12 +42,26 @@ public final class OutageNotes {
         holdEndMillisByStreamId.values().removeIf(endMillis -> endMillis <= timeMillis);
         holdEndMillisByStreamId.put(note.getStreamId(), timeMillis + note.getValue());
       }
+      case PARTITION_OUTAGE -> partitionStartMillis = timeMillis - note.getValue();
+      case PARTITION_HOLD -> {
+        partitionStartMillis = null;
+        partitionHoldEndMillis = timeMillis + note.getValue();
+      }
       default -> {}
     }
   }
 
   public long getStallCount() {
     return stallCount;
+  }
+
+  /** Returns the recorded time at which the partition's open outage began, or null. */
+  public @Nullable Long getPartitionStartMillis() {
+    return partitionStartMillis;
+  }
+
+  public long getPartitionHoldEndMillis() {
+    return partitionHoldEndMillis;
   }
 
   /** Returns the recorded times at which the open outages began. */
