@@ -72,6 +72,35 @@ class QuotaDeadlockTest {
     assertThat(getTotal()).isEqualTo(40);
   }
 
+  @Test
+  void timerFreesTheQuotaOfAForwardedMessageWhileDeadLettersAreFull() {
+    refuseClientsWhileAMessageWaits(ScriptedGuests.EXPIRING_TIMER_ID);
+
+    fixture.runFor(5_000);
+
+    assertThat(getTotal()).isOne();
+  }
+
+  @Test
+  @ExpectedFailure(value = "core8/08", message = "alerts of a refused key")
+  void timerWaitsWhileDeadLettersRefuseItsKeyAndAForwardedMessageWaits() {
+    refuseClientsWhileAMessageWaits(1);
+
+    fixture.runFor(5_000);
+
+    assertThat(fixture.readOutputs()).as("alerts of a refused key").isEmpty();
+  }
+
+  /** The only instance has a timer, and its message to a new key waits for instance-count. */
+  private void refuseClientsWhileAMessageWaits(int timerId) {
+    setQuotas(new Limit(Kind.INSTANCE_COUNT, 1), new Limit(Kind.BACKLOG_BYTES, 1_000));
+    assertThat(send("size 1; timer " + timerId + " 1000; " + COUNT)).isOne();
+    fixture.runFor(100);
+    IntStream.range(0, 50).forEach(_ -> send("trap bug"));
+    assertThat(fixture.send(1, "vehicle", "timer " + timerId + " 9000")).contains("dead letters");
+    assertThat(getTotal()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"emit unread", "trap bug"})
   @ExpectedFailure(value = "D19", message = "send to another stream")

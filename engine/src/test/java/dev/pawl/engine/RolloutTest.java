@@ -163,6 +163,52 @@ class RolloutTest {
         .isEqualTo("APPLIED");
   }
 
+  @Test
+  @ExpectedFailure(value = "core8/07", message = "alerts of a refused key")
+  void timerOfARefusedKeyWaitsForItsMessages() {
+    refuseIncludedKeyWithATimer();
+
+    fixture.runFor(2_000);
+
+    assertThat(fixture.readOutputs()).as("alerts of a refused key").isEmpty();
+  }
+
+  @Test
+  void timersOfOtherKeysAreOnTimeWhileAKeyIsRefused() {
+    refuseIncludedKeyWithATimer();
+    fixture.runFor(2_000);
+
+    for (int id = 2; id < 6; id++) {
+      assertThat(fixture.send(1, EXCLUDED, "timer " + id + " 100")).isEqualTo("APPLIED");
+      fixture.runFor(100);
+      assertThat(fixture.readOutputs()).contains("timer" + id);
+    }
+  }
+
+  @Test
+  void timersOfOtherKeysAreHeldAfterEachOutageWhileAKeyIsRefused() {
+    refuseIncludedKeyWithATimer();
+    fixture.runFor(2_000);
+
+    for (int id = 2; id < 6; id++) {
+      assertThat(fixture.send(1, EXCLUDED, "timer " + id + " 100")).isEqualTo("APPLIED");
+      fixture.changeCatalog(catalog -> catalog.setHeld(1, true));
+      fixture.runFor(11_000);
+      fixture.changeCatalog(catalog -> catalog.setHeld(1, false));
+      fixture.runFor(9_000);
+      assertThat(fixture.readOutputs()).doesNotContain("timer" + id);
+      fixture.runFor(2_000);
+      assertThat(fixture.readOutputs()).contains("timer" + id);
+    }
+  }
+
+  private void refuseIncludedKeyWithATimer() {
+    limitBacklogAndConvertIncludedKey();
+    assertThat(fixture.send(1, INCLUDED, "timer 1 1000")).isEqualTo("APPLIED");
+    IntStream.range(0, 50).forEach(_ -> fixture.send(1, INCLUDED, "trap no"));
+    assertThat(fixture.send(1, INCLUDED, "timer 1 5000")).contains("the key runs version 2");
+  }
+
   private void limitBacklogAndConvertIncludedKey() {
     Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, 4_000);
     fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
