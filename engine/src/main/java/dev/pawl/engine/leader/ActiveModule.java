@@ -90,12 +90,14 @@ final class ActiveModule {
 
   /** Returns the plan for a result of {@link #getTargetVersion}. */
   UpgradePlan getUpgradePlan(int targetVersion) {
-    if (targetVersion == currentVersion) {
+    Rollout running = definition.findRunningRollout();
+    if (running == null || targetVersion == currentVersion) {
       return getUpgradePlan();
     } else if (previousUpgradePlan == null) {
-      List<ModuleDefinition.Version> versions = definition.versions();
-      previousUpgradePlan =
-          new UpgradePlan(new ModuleDefinition(id, name, versions.subList(0, versions.size() - 1)));
+      // After a restore, more than one version may follow the rollout's previous one.
+      List<ModuleDefinition.Version> versions =
+          definition.versions().stream().filter(it -> it.number() <= running.previousVersion()).toList();
+      previousUpgradePlan = new UpgradePlan(new ModuleDefinition(id, name, versions));
     }
     return previousUpgradePlan;
   }

@@ -114,7 +114,7 @@ final class UpgradePlan {
     NavigableSet<Integer> attemptedLayouts = listLineage(getLayout(origin.attemptedVersion()));
     for (int next : lineage.tailSet(layout, false)) {
       if (!attemptedLayouts.contains(next)) {
-        return !isForcedLater && isInEveryLineageSince(next, origin.firstKept() - 1)
+        return !isForcedLater && isInEveryLineageSince(next, getPreviousNumber(origin.firstKept()))
             ? planConversion(origin.version(), layout, next)
             : new Stay();
       }
@@ -135,6 +135,13 @@ final class UpgradePlan {
     return converter == null || converter.isExpired()
         ? new Stay()
         : new Convert(converter.number(), previousVersion);
+  }
+
+  /** Returns the last number below {@code number} that no accepted loss has skipped. */
+  private int getPreviousNumber(int number) {
+    return findNewest(version -> version.number() < number)
+        .map(version -> Math.min(version.getLastNumber(), number - 1))
+        .orElse(number - 1);
   }
 
   private boolean isInEveryLineageSince(int layout, int firstNumber) {

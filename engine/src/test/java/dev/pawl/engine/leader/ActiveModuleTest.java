@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.Rollout;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,5 +22,32 @@ class ActiveModuleTest {
 
     assertThat(module.isBeforeCreation(Retained.UNKNOWN_MODULE_ID, 1, timeMillis))
         .isEqualTo(expected);
+  }
+
+  /** A restore has repeated the rollout's version 3 as version 5. */
+  @Test
+  void keyOutsideARestoredRolloutAdoptsThePreviousVersion() {
+    List<Version> versions =
+        List.of(
+            createVersion(1, 1), createVersion(2, 1), createVersion(3, 1), createVersion(5, 1));
+    Rollout rollout = new Rollout(5, 2, 10, Rollout.State.RUNNING, null);
+    ActiveModule module = new ActiveModule(_ -> null, new ModuleDefinition(5, "m", versions, rollout));
+
+    assertThat(module.getUpgradePlan(2).getNextStep(1, 1)).isEqualTo(new UpgradePlan.Adopt(2));
+  }
+
+  /** Version 3 withdrew layout 2, version 4 is lost, and version 5 returned to layout 2. */
+  @Test
+  void conversionDueToAKeptVersionWaitsIfTheNumberBeforeItIsLost() {
+    List<Version> versions =
+        List.of(
+            createVersion(1, 1), createVersion(2, 2), createVersion(3, 1), createVersion(5, 2));
+    ActiveModule module = new ActiveModule(_ -> null, new ModuleDefinition(5, "m", versions));
+
+    assertThat(module.getUpgradePlan().getNextStep(3, 3, 5)).isEqualTo(new UpgradePlan.Stay());
+  }
+
+  private static Version createVersion(int number, int layout) {
+    return new Version(number, "layout " + layout, 0, 0, layout, 0, 0, 0, false);
   }
 }
