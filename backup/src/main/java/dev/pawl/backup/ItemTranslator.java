@@ -20,6 +20,12 @@ import java.util.stream.Collectors;
 
 /** Gives the items of a backup the ids and the partitions of the cluster that restores them. */
 final class ItemTranslator {
+  /**
+   * Replaces the id of a module that was reset or removed. It precedes the id of every module,
+   * since a tenant takes an id first, so a partition can still tell a later reset from a removal.
+   */
+  private static final int EARLIER_MODULE_ID = 1;
+
   private final BackupScan scan;
   private final IdMapping ids;
   private final Set<Integer> restoredStreamIds;
@@ -83,9 +89,7 @@ final class ItemTranslator {
               new SavedBody(
                   streamId,
                   item.isDeadLetter(),
-                  item.moduleId() == SavedBody.REMOVED_MODULE_ID
-                      ? item.moduleId()
-                      : ids.moduleIds().getOrDefault(item.moduleId(), 0),
+                  translateModuleId(item),
                   item.key(),
                   item.body()),
               partitioner.getPartition(streamId, item.key()));
@@ -95,6 +99,13 @@ final class ItemTranslator {
               translateForward(streamId, item),
               partitioner.getPartition(streamId, item.senderKey()));
     }
+  }
+
+  private int translateModuleId(SavedBody item) {
+    int moduleId = item.moduleId();
+    return moduleId == 0 || moduleId == SavedBody.REMOVED_MODULE_ID
+        ? moduleId
+        : ids.moduleIds().getOrDefault(moduleId, EARLIER_MODULE_ID);
   }
 
   /**

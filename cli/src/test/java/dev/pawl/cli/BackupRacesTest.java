@@ -221,6 +221,31 @@ class BackupRacesTest {
   }
 
   @Test
+  void deadLetterDoesNotRunInANamesakeThatIsResetAfterARestore() throws IOException {
+    List<String> streams = List.of("acme/replaced", "acme/removed", "acme/reset");
+    String script = writeFile("counter.js", COUNTER);
+    for (String stream : streams) {
+      deploy(stream + "/m", "export function onMessage(m, c) { throw new Error('trap'); }");
+      send(stream);
+    }
+    run("module", "remove", "acme/replaced/m");
+    deploy("acme/replaced/m", COUNTER);
+    run("module", "remove", "acme/removed/m");
+    run("module", "deploy", "acme/reset/m", script, "--reset-state");
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    backups.restoreBackup(access, id, null);
+    run("module", "remove", "acme/reset/m");
+
+    for (String stream : streams) {
+      deploy(stream + "/m", COUNTER);
+      run("module", "deploy", stream + "/m", script, "--reset-state");
+      tryRun("dead-letter", "resubmit", stream, "--all");
+      assertThat(countInstances(stream + "/m")).as("instances of %s", stream).isZero();
+    }
+  }
+
+  @Test
   void olderReleasesNeverGetAModuleOfClusterVersion3() throws IOException {
     String id = backups.createBackup(access, false).id();
     stopCluster();
