@@ -64,7 +64,7 @@ final class CatalogRestore {
   /** Whether to restore default quotas, and cluster-wide subscriptions and tokens. */
   private boolean includesSettings;
 
-  /** See {@link RestoreObjects#mayLackRevocations}. */
+  /** See {@link RestoreObjects#savedTenantIds}. */
   private boolean mayLackRevocations;
 
   private boolean lacksClusterSubscription;
@@ -290,9 +290,13 @@ final class CatalogRestore {
 
   private ModuleIds restoreObjects(
       List<byte[]> binaries, List<StreamDefinition> streams, List<SavedToken> tokens) {
+    List<Integer> savedTenantIds =
+        mayLackRevocations && !tokens.isEmpty()
+            ? tenants.stream().map(SavedTenant::id).toList()
+            : List.of();
     try {
       return cluster.callCatalog(
-          new RestoreObjects(firstTenantId, binaries, streams, tokens, mayLackRevocations));
+          new RestoreObjects(firstTenantId, binaries, streams, tokens, savedTenantIds));
     } catch (PawlException e) {
       if (e.getCode() == ErrorCode.QUOTA_EXCEEDED) {
         // Its modules would keep other tenants from deploying.

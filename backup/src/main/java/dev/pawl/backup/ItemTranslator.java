@@ -87,11 +87,7 @@ final class ItemTranslator {
       case SavedBody item ->
           sink.accept(
               new SavedBody(
-                  streamId,
-                  item.isDeadLetter(),
-                  translateModuleId(item),
-                  item.key(),
-                  item.body()),
+                  streamId, item.isDeadLetter(), translateModuleId(item), item.key(), item.body()),
               partitioner.getPartition(streamId, item.key()));
       case SavedForward item when scan.isApplied(sourcePartition, item) -> {}
       case SavedForward item ->

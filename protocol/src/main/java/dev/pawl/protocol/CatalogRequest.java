@@ -372,8 +372,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /**
    * Adds to the tenants of a restore. A stream has a reserved id, and follows its binaries.
    *
-   * @param mayLackRevocations whether the backup is of this cluster from before cluster version 3,
-   *     when a revocation left no trace
+   * @param savedTenantIds the tenants' ids in the backup, if it is of this cluster from before
+   *     cluster version 3, when a revocation left no trace; otherwise empty
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
   record RestoreObjects(
@@ -381,14 +381,14 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       List<byte[]> binaries,
       List<StreamDefinition> streams,
       List<CatalogBackup.SavedToken> tokens,
-      boolean mayLackRevocations)
+      List<Integer> savedTenantIds)
       implements CatalogRequest<ModuleIds> {
     public RestoreObjects(
         int firstTenantId,
         List<byte[]> binaries,
         List<StreamDefinition> streams,
         List<CatalogBackup.SavedToken> tokens) {
-      this(firstTenantId, binaries, streams, tokens, false);
+      this(firstTenantId, binaries, streams, tokens, List.of());
     }
   }
 

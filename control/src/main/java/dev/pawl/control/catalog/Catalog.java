@@ -226,8 +226,8 @@ public final class Catalog implements Definitions {
     return revocations.values();
   }
 
-  public @Nullable RevocationsRow findRevocations(String tenant) {
-    return revocations.get(tenant);
+  public @Nullable RevocationsRow findRevocations(String scope) {
+    return revocations.get(scope);
   }
 
   public Collection<BinaryRow> getBinaries() {
@@ -353,7 +353,7 @@ public final class Catalog implements Definitions {
       case NodeRow row -> nodes = update(nodes, row.getId(), row, mutation);
       case Assignment row -> assignments = update(assignments, row.groupId(), row, mutation);
       case TokenRow row -> tokens = update(tokens, row.token().id(), row, mutation);
-      case RevocationsRow row -> revocations = update(revocations, row.tenant(), row, mutation);
+      case RevocationsRow row -> revocations = update(revocations, row.scope(), row, mutation);
       case BinaryRow row -> binaries = update(binaries, row.sha256(), row, mutation);
       case SubscriptionRow row ->
           subscriptions = update(subscriptions, row.subscription().name(), row, mutation);

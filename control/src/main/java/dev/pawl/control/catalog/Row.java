@@ -42,7 +42,7 @@ public sealed interface Row
       case TenantRow tenant -> "tenant/" + tenant.id();
       case StreamRow stream -> "stream/" + stream.definition().id();
       case TokenRow token -> "token/" + token.token().id();
-      case RevocationsRow revocations -> "revocations/" + revocations.tenant();
+      case RevocationsRow revocations -> "revocations/" + revocations.scope();
       case BinaryRow binary -> "binary/" + binary.sha256();
       case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
       case ReplacedDefaultsRow _ -> "replaced-defaults";
@@ -60,7 +60,7 @@ public sealed interface Row
       case BinaryRow binary -> new BinaryRow(binary.sha256(), Bytes.EMPTY);
       case ChangeRow change ->
           new ChangeRow(change.version(), change.nonce(), Bytes.EMPTY, null, 0, 0, 0);
-      case RevocationsRow revocations -> new RevocationsRow(revocations.tenant(), 0, "", null);
+      case RevocationsRow revocations -> new RevocationsRow(revocations.scope(), 0, "", 0, "");
       default -> this;
     };
   }
@@ -223,14 +223,15 @@ public sealed interface Row
   /**
    * The revoked tokens of every tenant that has had one name.
    *
-   * @param tenant empty for the tokens of the whole cluster
+   * @param scope the SHA-256 of that name, which must not outlast its tenant, or empty for the
+   *     tokens of the whole cluster
    * @param version the transaction of the last revocation or removal
    * @param tokenIds newest first, and separated by commas, which takes less memory than a list
-   * @param removedTokenIds likewise, those that were valid when such a tenant was removed, or null
-   *     if none was removed since cluster version 3
+   * @param removedTenantId the first such tenant that was removed since cluster version 3, or 0
+   * @param removedTokenIds like {@code tokenIds}, those that were valid at that removal
    */
   record RevocationsRow(
-      String tenant, long version, String tokenIds, @Nullable String removedTokenIds)
+      String scope, long version, String tokenIds, int removedTenantId, String removedTokenIds)
       implements Row {}
 
   /** A module's binary or configuration, shared by every version that has them. */

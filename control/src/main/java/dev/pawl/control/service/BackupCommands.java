@@ -150,7 +150,7 @@ final class BackupCommands {
         transaction.put(new BinaryRow(sha256, binary));
       }
     }
-    request.tokens().forEach(token -> restoreToken(token, request.mayLackRevocations()));
+    request.tokens().forEach(token -> restoreToken(token, request.savedTenantIds()));
     List<Integer> moduleIds = new ArrayList<>();
     for (StreamDefinition stream : request.streams()) {
       restoreStream(stream).definition().modules().forEach(module -> moduleIds.add(module.id()));
@@ -158,11 +158,11 @@ final class BackupCommands {
     return new ModuleIds(moduleIds);
   }
 
-  private void restoreToken(SavedToken saved, boolean mayLackRevocations) {
+  private void restoreToken(SavedToken saved, List<Integer> savedTenantIds) {
     String tenant = saved.token().tenant();
     int tenantId = tenant == null ? Principal.ALL_TENANTS : getRestoringTenant(tenant).id();
     if (transaction.getCatalog().findToken(saved.token().id()) == null
-        && !Revocations.isRevoked(catalog, saved.token(), mayLackRevocations)) {
+        && !Revocations.isRevoked(catalog, saved.token(), savedTenantIds)) {
       transaction.put(new TokenRow(saved.token(), tenantId, saved.secretSha256()));
     }
   }
@@ -233,7 +233,7 @@ final class BackupCommands {
   private void restoreSettings(ClusterSettings settings) {
     new TenantCommands(transaction, Principal.OPERATOR)
         .setDefaultQuotas(settings.defaultQuotas().toLimits());
-    settings.tokens().forEach(token -> restoreToken(token, /* mayLackRevocations= */ false));
+    settings.tokens().forEach(token -> restoreToken(token, List.of()));
     for (SavedSubscription saved : settings.subscriptions()) {
       SubscriptionRow existing = catalog.findSubscriptionRow(saved.name());
       if (existing == null || saved.replacesDefault()) {

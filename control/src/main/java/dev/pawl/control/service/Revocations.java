@@ -2,14 +2,16 @@ package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.RevocationsRow;
+import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ClusterFeature;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,34 +27,43 @@ final class Revocations {
   private Revocations() {}
 
   static void addToken(Transaction transaction, TokenRow revoked) {
-    RevocationsRow row = findRowToUpdate(transaction, getScope(revoked.token()));
+    RevocationsRow row = findRowToUpdate(transaction, computeScope(revoked.token().tenant()));
     if (row != null) {
-      String tokenIds = prependIds(List.of(revoked), row.tokenIds());
       transaction.put(
           new RevocationsRow(
-              row.tenant(), transaction.getVersion(), tokenIds, row.removedTokenIds()));
+              row.scope(),
+              transaction.getVersion(),
+              prependIds(List.of(revoked), row.tokenIds()),
+              row.removedTenantId(),
+              row.removedTokenIds()));
     }
   }
 
-  /** Records a removed tenant's {@code tokens}, which shows that its others had been revoked. */
-  static void addRemovedTenant(Transaction transaction, String tenant, List<TokenRow> tokens) {
-    RevocationsRow row = findRowToUpdate(transaction, tenant);
+  /**
+   * Records a removed tenant's {@code tokens}, which shows that its others had been revoked. Only
+   * the first tenant of a name to get here can be from before cluster version 3.
+   */
+  static void addRemovedTenant(Transaction transaction, TenantRow tenant, List<TokenRow> tokens) {
+    RevocationsRow row = findRowToUpdate(transaction, computeScope(tenant.name()));
     if (row != null) {
-      String removedIds = prependIds(tokens, Objects.requireNonNullElse(row.removedTokenIds(), ""));
+      boolean isFirst = row.removedTenantId() == 0;
       transaction.put(
-          new RevocationsRow(tenant, transaction.getVersion(), row.tokenIds(), removedIds));
+          new RevocationsRow(
+              row.scope(),
+              transaction.getVersion(),
+              row.tokenIds(),
+              isFirst ? tenant.id() : row.removedTenantId(),
+              isFirst ? prependIds(tokens, "") : row.removedTokenIds()));
     }
   }
 
-  /** See {@link RestoreObjects#mayLackRevocations}. */
-  static boolean isRevoked(Catalog catalog, Token token, boolean mayLackRevocations) {
-    RevocationsRow row = catalog.findRevocations(getScope(token));
-    if (row == null) {
-      return false;
-    }
-    String removedIds = mayLackRevocations ? row.removedTokenIds() : null;
-    return splitIds(row.tokenIds()).anyMatch(token.id()::equals)
-        || (removedIds != null && splitIds(removedIds).noneMatch(token.id()::equals));
+  /** See {@link RestoreObjects#savedTenantIds}. */
+  static boolean isRevoked(Catalog catalog, Token token, List<Integer> savedTenantIds) {
+    RevocationsRow row = catalog.findRevocations(computeScope(token.tenant()));
+    return row != null
+        && (splitIds(row.tokenIds()).anyMatch(token.id()::equals)
+            || (savedTenantIds.contains(row.removedTenantId())
+                && splitIds(row.removedTokenIds()).noneMatch(token.id()::equals)));
   }
 
   /** Returns the row of {@code scope}, which may be new, or null before cluster version 3. */
@@ -63,7 +74,7 @@ final class Revocations {
       return row;
     }
     limitRemovedTenants(transaction);
-    return new RevocationsRow(scope, 0, "", null);
+    return new RevocationsRow(scope, 0, "", 0, "");
   }
 
   private static String prependIds(List<TokenRow> tokens, String earlierIds) {
@@ -77,16 +88,25 @@ final class Revocations {
     return ids.isEmpty() ? Stream.empty() : Stream.of(ids.split(SEPARATOR, -1));
   }
 
+  /** Rows that list no revocation have a limit of their own, so that they evict none that does. */
   private static void limitRemovedTenants(Transaction transaction) {
     Catalog catalog = transaction.getCatalog();
+    if (catalog.getRevocations().size() <= MAX_REMOVED_TENANT_COUNT) {
+      return;
+    }
+    Set<String> liveScopes =
+        catalog.getTenants().stream()
+            .map(row -> computeScope(row.name()))
+            .collect(Collectors.toSet());
     catalog.getRevocations().stream()
-        .filter(row -> !row.tenant().isEmpty() && catalog.findTenant(row.tenant()) == null)
+        .filter(row -> !row.scope().isEmpty() && !liveScopes.contains(row.scope()))
         .sorted(Comparator.comparingLong(RevocationsRow::version).reversed())
-        .skip(MAX_REMOVED_TENANT_COUNT)
-        .forEach(transaction::delete);
+        .collect(Collectors.partitioningBy(row -> row.tokenIds().isEmpty()))
+        .values()
+        .forEach(rows -> rows.stream().skip(MAX_REMOVED_TENANT_COUNT).forEach(transaction::delete));
   }
 
-  private static String getScope(Token token) {
-    return Objects.requireNonNullElse(token.tenant(), "");
+  private static String computeScope(@Nullable String tenant) {
+    return tenant == null ? "" : Secrets.computeSha256(tenant);
   }
 }

@@ -59,7 +59,7 @@ final class TenantCommands {
     if (catalog.getRestores().isRestoringTenant(tenant.id())) {
       UnfinishedRestore.removeUnreferencedBinaries(transaction);
     } else {
-      Revocations.addRemovedTenant(transaction, name, tokens);
+      Revocations.addRemovedTenant(transaction, tenant, tokens);
     }
     return new Done();
   }

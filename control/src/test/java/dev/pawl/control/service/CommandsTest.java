@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
+import dev.pawl.protocol.CatalogBackup.SavedToken;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
@@ -81,15 +83,76 @@ class CommandsTest {
     commit(it -> new TenantCommands(it, OPERATOR).removeTenant("acme"));
     setClusterVersion(3);
 
-    assertThat(Revocations.isRevoked(catalog, revoked, true))
+    assertThat(Revocations.isRevoked(catalog, revoked, List.of(tenant.id())))
         .as("the revocation is remembered")
         .isTrue();
     createTenant("acme");
     commit(it -> new TenantCommands(it, OPERATOR).removeTenant("acme"));
-    assertThat(Revocations.isRevoked(catalog, kept, true)).isFalse();
-    assertThat(Revocations.isRevoked(catalog, revoked, false))
+    assertThat(Revocations.isRevoked(catalog, kept, List.of(tenant.id()))).isFalse();
+    assertThat(Revocations.isRevoked(catalog, revoked, List.of()))
         .as("a token that this cluster may never have had")
         .isFalse();
+  }
+
+  @Test
+  void removedTenantsWithoutRevocationsDoNotEvictARevocation() {
+    setClusterVersion(3);
+    Token revoked = createToken(SECRET);
+    commit(it -> new TenantCommands(it, OPERATOR).revokeToken(revoked.id()));
+    removeTenant("acme");
+
+    for (int index = 0; index < 4_010; index++) {
+      removeTenant(createTenant("trial-" + index).name());
+    }
+
+    assertThat(Revocations.isRevoked(catalog, revoked, List.of())).isTrue();
+    assertThat(catalog.getRevocations()).hasSize(4_002);
+  }
+
+  @Test
+  void revocationsLackTheNameOfARemovedTenant() {
+    setClusterVersion(3);
+    Token revoked = createToken(SECRET);
+    commit(it -> new TenantCommands(it, OPERATOR).revokeToken(revoked.id()));
+
+    removeTenant("acme");
+
+    assertThat(catalog.getRevocations()).singleElement().asString().doesNotContain("acme");
+  }
+
+  @Test
+  void removalOfANamesakeRevokesNoTokenOfAnEarlierTenant() {
+    setClusterVersion(2);
+    Token kept = createToken(SECRET);
+    removeTenant("acme");
+    setClusterVersion(3);
+
+    removeTenant(createTenant("acme").name());
+
+    assertThat(Revocations.isRevoked(catalog, kept, List.of(tenant.id()))).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(value = "backup9/06", message = "the restored token")
+  void restoreByTheReleasedCommandOmitsATokenRevokedBeforeClusterVersion3() {
+    setClusterVersion(2);
+    Token revoked = createToken(SECRET);
+    commit(it -> new TenantCommands(it, OPERATOR).revokeToken(revoked.id()));
+    setClusterVersion(3);
+    removeTenant("acme");
+    var saved = new SavedTenant(tenant.id(), "acme", Quotas.DEFAULT, List.of());
+    var begin = new BeginRestore(List.of(saved), List.of());
+    int firstTenantId = commit(it -> new BackupCommands(it).beginRestore(begin)).firstTenantId();
+    var tokens = List.of(new SavedToken(revoked, Secrets.computeSha256(SECRET)));
+    var request = new RestoreObjects(firstTenantId, List.of(), List.of(), tokens);
+
+    commit(it -> new BackupCommands(it).restoreObjects(request));
+
+    assertThat(catalog.findToken(revoked.id())).as("the restored token").isNull();
+  }
+
+  private void removeTenant(String name) {
+    commit(it -> new TenantCommands(it, OPERATOR).removeTenant(name));
   }
 
   private Token createToken(String secret) {

@@ -96,7 +96,9 @@ final class ActiveModule {
     } else if (previousUpgradePlan == null) {
       // After a restore, more than one version may follow the rollout's previous one.
       List<ModuleDefinition.Version> versions =
-          definition.versions().stream().filter(it -> it.number() <= running.previousVersion()).toList();
+          definition.versions().stream()
+              .filter(it -> it.number() <= running.previousVersion())
+              .toList();
       previousUpgradePlan = new UpgradePlan(new ModuleDefinition(id, name, versions));
     }
     return previousUpgradePlan;

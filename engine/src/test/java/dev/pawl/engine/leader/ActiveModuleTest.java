@@ -28,10 +28,10 @@ class ActiveModuleTest {
   @Test
   void keyOutsideARestoredRolloutAdoptsThePreviousVersion() {
     List<Version> versions =
-        List.of(
-            createVersion(1, 1), createVersion(2, 1), createVersion(3, 1), createVersion(5, 1));
+        List.of(createVersion(1, 1), createVersion(2, 1), createVersion(3, 1), createVersion(5, 1));
     Rollout rollout = new Rollout(5, 2, 10, Rollout.State.RUNNING, null);
-    ActiveModule module = new ActiveModule(_ -> null, new ModuleDefinition(5, "m", versions, rollout));
+    ActiveModule module =
+        new ActiveModule(_ -> null, new ModuleDefinition(5, "m", versions, rollout));
 
     assertThat(module.getUpgradePlan(2).getNextStep(1, 1)).isEqualTo(new UpgradePlan.Adopt(2));
   }
@@ -40,8 +40,7 @@ class ActiveModuleTest {
   @Test
   void conversionDueToAKeptVersionWaitsIfTheNumberBeforeItIsLost() {
     List<Version> versions =
-        List.of(
-            createVersion(1, 1), createVersion(2, 2), createVersion(3, 1), createVersion(5, 2));
+        List.of(createVersion(1, 1), createVersion(2, 2), createVersion(3, 1), createVersion(5, 2));
     ActiveModule module = new ActiveModule(_ -> null, new ModuleDefinition(5, "m", versions));
 
     assertThat(module.getUpgradePlan().getNextStep(3, 3, 5)).isEqualTo(new UpgradePlan.Stay());
