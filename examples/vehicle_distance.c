@@ -31,7 +31,7 @@
 #define NEARBY_METERS 1000
 #define POSITION_NOISE_METERS 50
 
-/* A backlog is expected for a step whose duration is between these, and over twice the previous one. */
+/* A backlog is expected for a step whose duration is between these. */
 #define MIN_GAP_SECONDS 60
 #define MAX_GAP_SECONDS (7 * 86400)
 
@@ -85,24 +85,12 @@ static void split_segment(State *state, Segment *segment, Fix fix) {
   *(fix.time_seconds < middle_seconds ? &segment->start : &segment->end) = fix;
 }
 
-static double get_seconds(const Segment *segment) {
-  return segment->end.time_seconds - segment->start.time_seconds;
-}
-
-/* Returns the time between two rows above which one is missing between them. */
-static double get_max_step_seconds(const State *state) {
-  return 1.5 * get_seconds(&state->last_step);
-}
-
 static void append_fix(State *state, Fix fix) {
   state->distance_meters += get_meters(state->newest, fix);
   double seconds = fix.time_seconds - state->newest.time_seconds;
   if (seconds <= MAX_GAP_SECONDS) {
-    bool follows_gap = state->last_gap.end.time_seconds == state->newest.time_seconds;
-    bool is_interval = follows_gap && __builtin_fabs(seconds - get_seconds(&state->last_gap)) <= 0.1 * seconds;
-    bool is_gap = seconds >= MIN_GAP_SECONDS && seconds > 2 * get_seconds(&state->last_step) && !is_interval;
-    *(is_gap ? &state->last_gap : &state->last_step) = (Segment){state->newest, fix};
-    if (is_gap) state->has_backlog = false;
+    *(seconds < MIN_GAP_SECONDS ? &state->last_step : &state->last_gap) = (Segment){state->newest, fix};
+    if (seconds >= MIN_GAP_SECONDS) state->has_backlog = false;
   }
   state->newest = fix;
 }
@@ -124,25 +112,20 @@ static bool insert_old_fix(State *state, Fix fix) {
   return true;
 }
 
-static bool is_just_before(const State *state, Fix fix, Fix later) {
-  double seconds = later.time_seconds - fix.time_seconds;
-  return seconds > 0 && (seconds <= MIN_GAP_SECONDS || seconds <= get_max_step_seconds(state));
+static bool is_just_before(Fix fix, Fix later) {
+  return fix.time_seconds < later.time_seconds && fix.time_seconds + MIN_GAP_SECONDS >= later.time_seconds;
 }
 
 /*
  * After a clock that was ahead, a live row is inside the gap too. But it follows the gap's start by
- * two steps more than the duration of the rows with wrong times, which are those from the gap's end on.
- * Unless the steps are exactly regular, the position must agree.
+ * more than the duration of the rows with wrong times, which are those from the gap's end on.
  */
 static bool is_backlog(const State *state, Fix fix) {
   const Segment *gap = &state->last_gap;
   if (!is_inside(gap, fix)) return false;
-  double seconds_into_gap = fix.time_seconds - gap->start.time_seconds;
   if (state->has_backlog) return true;
-  double step_seconds = get_seconds(&state->last_step);
-  double step_count = get_seconds(gap) / step_seconds;
-  if (seconds_into_gap == step_seconds && __builtin_trunc(step_count) == step_count) return true;
-  return (is_just_before(state, gap->start, fix) || seconds_into_gap <= state->newest.time_seconds - gap->end.time_seconds) &&
+  double seconds_into_gap = fix.time_seconds - gap->start.time_seconds;
+  return seconds_into_gap <= state->newest.time_seconds - gap->end.time_seconds &&
          get_meters(gap->start, fix) + POSITION_NOISE_METERS < get_meters(state->newest, fix);
 }
 
@@ -152,7 +135,7 @@ static bool is_next_fix(const State *state, Fix fix, bool has_time) {
   if (!has_time) return meters <= MAX_UNTIMED_STEP_METERS;
   double age_seconds = state->newest.time_seconds - fix.time_seconds;
   if (age_seconds < 0) return is_reachable(state->newest, fix);
-  if (is_just_before(state, fix, state->last_gap.end) || is_just_before(state, fix, state->oldest)) return false;
+  if (is_just_before(fix, state->last_gap.end) || is_just_before(fix, state->oldest)) return false;
   if (is_backlog(state, fix)) return false;
   /* A clock that is stuck, was set back or was ahead: the vehicle is still where it just was. */
   return (age_seconds == 0 || age_seconds > MAX_REPETITION_AGE_SECONDS) && meters <= NEARBY_METERS;

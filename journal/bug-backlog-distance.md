@@ -13,3 +13,5 @@
 **Second fix.** A row one report interval after the gap's start begins a backlog; after a wrong clock, it would be at least two. A step is a gap only if it takes over twice as long as the previous one, so infrequent rows
 keep the gap. Of 2,700 generated trips with a backlog after live rows, 1,458 were over 1% off before, and none now. Of 2,700 with wrong times, 9 are, and 5 were.
 The tests are `backlogOfALapAfterOneLiveRowIsInserted` and `backlogBetweenLiveRowsOfAShuttleIsInserted`.
+
+**Partly open again.** The second fix let one wrong time lengthen a trip, and was undone in [clients9/04](bug-clients9-04.md). Its two tests are expected to fail.

@@ -6,3 +6,4 @@
 - **Fix:** It may also follow within 60 s, as at the gap's end. The position must still agree. None of the 450 trips is then over 10% off, and none of 2,160 with a clock that was ahead is over 1% off.
 - **Cost:** None.
 - **Test:** `VehicleDistanceTest.backlogAfterAShortStepIsInserted`.
+- **Open again:** The fix caused [clients9/04](bug-clients9-04.md) and was undone. The test is expected to fail.

@@ -5,3 +5,4 @@
 - **Cause:** The second fix of backlog-distance took a step after a gap for another gap only if it was twice as long.
 - **Fix:** It is a gap unless both last about equally long.
 - **Test:** `VehicleDistanceTest.backlogRightAfterParkingIsInserted`.
+- **Later:** [clients9/04](bug-clients9-04.md) removed both the cause and this fix. The test still passes.

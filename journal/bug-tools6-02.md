@@ -5,3 +5,4 @@
 - **Cause:** With irregular intervals, the next live row passed for the first of a backlog.
 - **Fix:** Unless the intervals are exactly regular, its position must agree too.
 - **Test:** `VehicleDistanceTest.liveRowAfterOneWrongTimeAndShortStepsIsNoBacklog`.
+- **Later:** [clients9/04](bug-clients9-04.md) removed both the cause and this fix. The test still passes.
