@@ -12,8 +12,7 @@ import java.util.function.Consumer;
 record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule module) {
   /**
    * Starts a callback, unless its code is still being compiled. If the callback is suspended,
-   * {@code onFinished} runs before the tenant's next step. If it finds no suspension slot, {@code
-   * onFinished} does not run, and that step must start it again.
+   * {@code onFinished} runs before the tenant's next step.
    */
   Task.Progress runCallback(
       DetachedInstance instance,

@@ -62,8 +62,8 @@ public final class ExecutionPool {
     this.scheduler = scheduler;
   }
 
-  /** Returns how many executions a loop with this budget for its instances may suspend. */
-  static int getMaxSuspendedCount(long memoryBudgetBytes) {
+  /** Returns how many executions a loop with this budget for its instances may have. */
+  static int getMaxCount(long memoryBudgetBytes) {
     return Math.clamp(memoryBudgetBytes / 10 / MAX_EXECUTION_BYTES, 2, 8);
   }
 
@@ -79,21 +79,18 @@ public final class ExecutionPool {
 
   /**
    * Reserves the current execution for {@code work}, which precedes all other work of the tenant.
-   * If no suspension slot is free, the execution is abandoned, and its task must start it again.
    */
   void suspendCurrent(Tenant tenant, SuspendedWork work) {
-    Execution execution = available.getLast();
-    SuspendedWork releasingWork =
+    Execution execution = available.removeLast();
+    scheduler.suspend(
+        tenant,
         () -> {
           boolean hasEnded = work.runSlice();
           if (hasEnded) {
             available.add(execution);
           }
           return hasEnded;
-        };
-    if (scheduler.trySuspend(tenant, releasingWork)) {
-      available.removeLast();
-    }
+        });
   }
 
   /**

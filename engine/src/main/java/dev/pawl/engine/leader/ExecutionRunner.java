@@ -77,9 +77,8 @@ final class ExecutionRunner {
    * Continues an execution that its first slice did not finish, in the tenant's later turns. Only
    * the tenant's own work changes its instances, and all of that waits.
    *
-   * @param onFinished may log the execution. It does not run if no suspension slot is free, or if
-   *     the leadership or the stream's modules change first; the task that started the execution
-   *     then runs again, or fails.
+   * @param onFinished may log the execution. It does not run if the leadership or the stream's
+   *     modules change first; the task that started the execution then runs again, or fails.
    */
   void suspend(ActiveStream stream, Execution execution, Runnable onFinished) {
     for (int index = 0; index < execution.getStepCount(); index++) {

@@ -35,8 +35,7 @@ public record LoopServices(
       EngineConfig config) {
     long memoryBudgetBytes = config.memoryBudgetBytes();
     Scheduler scheduler =
-        new Scheduler(
-            clock, ExecutionPool.getMaxSuspendedCount(memoryBudgetBytes), memoryBudgetBytes);
+        new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes), memoryBudgetBytes);
     EngineMetrics metrics = new EngineMetrics();
     StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
     return new LoopServices(
@@ -55,8 +54,7 @@ public record LoopServices(
 
   /** Returns the most that a loop's executions, queued work and forwarded messages take. */
   public static long getMaxWorkBytes(long memoryBudgetBytes) {
-    int executionCount = ExecutionPool.getMaxSuspendedCount(memoryBudgetBytes) + 1;
-    return executionCount * ExecutionPool.MAX_EXECUTION_BYTES
+    return ExecutionPool.getMaxCount(memoryBudgetBytes) * ExecutionPool.MAX_EXECUTION_BYTES
         + Scheduler.getMaxQueuedBytes(memoryBudgetBytes)
         + ForwardBudget.getLimitBytes(memoryBudgetBytes);
   }

@@ -57,7 +57,7 @@ public final class Scheduler {
   private int lastTenantId = NO_TENANT;
   private long sharedUntilNanos = Long.MIN_VALUE;
 
-  /** {@code maxSuspendedCount} is the number of suspension slots, and at least 2. */
+  /** At {@code maxSuspendedCount} suspended callbacks, no other can start. It is at least 2. */
   public Scheduler(Clock clock, int maxSuspendedCount, long memoryBudgetBytes) {
     maxQueuedBytes = getMaxQueuedBytes(memoryBudgetBytes);
     this.maxSuspendedCount = maxSuspendedCount;
@@ -67,8 +67,7 @@ public final class Scheduler {
   }
 
   public static long getMaxQueuedBytes(long memoryBudgetBytes) {
-    long minBytes = Math.clamp(memoryBudgetBytes / 8, MIN_QUEUED_BYTES, MAX_TENANT_QUEUED_BYTES);
-    return Math.clamp(memoryBudgetBytes / 16, minBytes, MAX_QUEUED_BYTES);
+    return Math.clamp(memoryBudgetBytes / 8, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
   }
 
   /** A partition of this loop is behind with its commits or flushes. */
@@ -87,37 +86,26 @@ public final class Scheduler {
 
   /** Returns whether the tenant may start a step. */
   public boolean canRun(Tenant tenant) {
-    return hasShare(tenant) && tenant.suspendedWork == null && !mustAwaitSlot(tenant);
-  }
-
-  /** Tenants with long callbacks leave half of the slots to those that have had none lately. */
-  private boolean mustAwaitSlot(Tenant tenant) {
-    return nowNanos < tenant.longRunningUntilNanos
-        ? suspendedCount >= maxSuspendedCount / 2
-        : suspendedCount == maxSuspendedCount && nowNanos < tenant.awaitsSlotUntilNanos;
+    // Tenants with long callbacks leave room, so that they never keep a short one from starting.
+    boolean isLongRunning = nowNanos < tenant.longRunningUntilNanos;
+    return hasShare(tenant)
+        && tenant.suspendedWork == null
+        && suspendedCount < (isLongRunning ? maxSuspendedCount / 2 : maxSuspendedCount);
   }
 
   private boolean hasShare(Tenant tenant) {
     return tenant.canRun(turn, isShared() ? SHARE_FUEL : EXCLUSIVE_SHARE_FUEL, nowNanos);
   }
 
-  /**
-   * Continues the tenant's current step in later turns, before any other of its steps. If no slot
-   * is free, it returns false, and the tenant waits for one to repeat that step.
-   */
-  public boolean trySuspend(Tenant tenant, SuspendedWork work) {
+  /** Continues the tenant's current step in later turns, before any other of its steps. */
+  public void suspend(Tenant tenant, SuspendedWork work) {
     if (tenant.suspendedWork != null) {
       throw new IllegalStateException("tenant " + tenant.getId() + " has suspended work already");
-    } else if (suspendedCount == maxSuspendedCount) {
-      tenant.awaitsSlotUntilNanos = nowNanos + LONG_RUNNING_NANOS;
-      usedFuel += MAX_TURN_FUEL; // Acknowledgements wait for at most one discarded slice.
-      return false;
     }
     tenant.suspendedWork = work;
     tenant.longRunningUntilNanos = nowNanos + LONG_RUNNING_NANOS;
     suspendedCount++;
     schedule(tenant);
-    return true;
   }
 
   public void chargeFuel(Tenant tenant, long fuel) {

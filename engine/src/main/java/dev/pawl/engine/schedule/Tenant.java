@@ -58,9 +58,6 @@ public final class Tenant {
   /** Until when the tenant's next callback is expected to be suspended too. */
   long longRunningUntilNanos = Long.MIN_VALUE;
 
-  /** Until when the tenant's next callback is taken to be one that has found no suspension slot. */
-  long awaitsSlotUntilNanos = Long.MIN_VALUE;
-
   public Tenant(int id, TenantMetrics metrics, long nowNanos) {
     this.id = id;
     this.metrics = metrics;

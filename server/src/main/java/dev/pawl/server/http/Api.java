@@ -3,7 +3,6 @@ package dev.pawl.server.http;
 import static dev.pawl.server.http.ResponseMemory.CATALOG_BYTES;
 import static dev.pawl.server.http.ResponseMemory.OBJECT_BYTES;
 import static dev.pawl.server.http.ResponseMemory.PAGE_BYTES;
-import static dev.pawl.server.http.ResponseMemory.REPLAY_BYTES;
 import static dev.pawl.server.http.ResponseMemory.REPORT_BYTES;
 import static dev.pawl.server.http.Route.Input.BODY;
 import static dev.pawl.server.http.Route.Input.IDEMPOTENCY_KEY;
@@ -312,10 +311,7 @@ final class Api {
             Route.of(
                 "GET",
                 INSTANCE + "/replay",
-                bindAdmin(
-                    (exchange, admin) ->
-                        InstanceEndpoints.replayInstance(exchange, admin, responses),
-                    REPLAY_BYTES)),
+                bindAdmin(InstanceEndpoints::replayInstance, REPORT_BYTES)),
             Route.of(
                     "POST",
                     DEAD_LETTER + "/resubmit",

@@ -107,16 +107,12 @@ final class InstanceEndpoints {
     return changeInstance(exchange, admin, Change.EVICT);
   }
 
-  static FullHttpResponse replayInstance(Exchange exchange, Admin admin, ResponseMemory memory)
-      throws IOException {
+  static FullHttpResponse replayInstance(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     String key = exchange.getPathParameter("key");
     Replay replay = admin.replayInstance(path.tenant(), path.stream(), path.module(), key);
-    return memory.renderReplay(
-        exchange.getPrincipal().tenantId(),
-        () ->
-            Responses.createJson(
-                Rows.describeReplay(key, replay).add("steps", Rows.describeReplaySteps(replay))));
+    return Responses.createJson(
+        Rows.describeReplay(key, replay).add("steps", Rows.describeReplaySteps(replay)));
   }
 
   static FullHttpResponse rebuildInstance(Exchange exchange, Admin admin) throws IOException {

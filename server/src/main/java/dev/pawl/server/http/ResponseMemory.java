@@ -23,9 +23,6 @@ final class ResponseMemory {
   /** The same for a replay, or for a report to which every partition contributes. */
   static final long REPORT_BYTES = 16 << 20;
 
-  /** A replay's reply alone. It has no time limit, so it leaves room for any other response. */
-  static final long REPLAY_BYTES = 4 << 20;
-
   private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(5);
 
   interface ResponseFactory {
@@ -75,20 +72,6 @@ final class ResponseMemory {
       }
     } finally {
       partitionReads.release(tenantId, partitionBytes);
-    }
-  }
-
-  /**
-   * Renders a finished replay whose request holds {@link #REPLAY_BYTES}. A refusal would discard
-   * its work, so the rest of its memory may exceed the pool, for one replay at a time.
-   */
-  synchronized FullHttpResponse renderReplay(int tenantId, ResponseFactory factory)
-      throws IOException {
-    responses.charge(tenantId, REPORT_BYTES - REPLAY_BYTES);
-    try {
-      return factory.createResponse();
-    } finally {
-      releaseBytes(tenantId, REPORT_BYTES - REPLAY_BYTES);
     }
   }
 

@@ -1,17 +1,17 @@
 package dev.pawl.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.server.HeapPlan;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
+import dev.pawl.testing.ExpectedFailure;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseMemoryTest {
   private final Pool pool = createSmallPools().httpResponses();
@@ -41,31 +41,17 @@ class ResponseMemoryTest {
     assertThat(response.status().code()).isEqualTo(204);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {ResponseMemory.PAGE_BYTES, ResponseMemory.REPORT_BYTES})
-  void tenantReadsAListOrLogsWhileItsReplayRuns(long reservedBytes) throws IOException {
-    FullHttpResponse response =
-        memory.buildResponse(
-            1,
-            ResponseMemory.REPLAY_BYTES,
-            () -> memory.buildResponse(1, reservedBytes, Responses::createEmpty));
-
-    assertThat(response.status().code()).isEqualTo(204);
-  }
-
   @Test
-  void finishedReplayIsChargedAndRenderedEvenIfThePoolIsFull() throws IOException {
-    pool.charge(2, pool.getCapacity());
-
-    memory.renderReplay(
-        1,
-        () -> {
-          freeBytes = pool.getCapacity() - pool.getUsedAmount();
-          return Responses.createEmpty();
-        });
-
-    assertThat(freeBytes).isEqualTo(ResponseMemory.REPLAY_BYTES - ResponseMemory.REPORT_BYTES);
-    assertThat(pool.getUsedAmount()).isEqualTo(pool.getCapacity());
+  @ExpectedFailure(value = "clients5/09", message = "a list during a replay")
+  void tenantReadsAListWhileItsReplayRuns() {
+    assertThatCode(
+            () ->
+                memory.buildResponse(
+                    1,
+                    ResponseMemory.REPORT_BYTES,
+                    () -> memory.buildResponse(1, ResponseMemory.PAGE_BYTES, Responses::createEmpty)))
+        .as("a list during a replay")
+        .doesNotThrowAnyException();
   }
 
   /** Starts a list for one tenant after another, and reads the catalog at the first refusal. */
