@@ -49,7 +49,8 @@ class ResponseMemoryTest {
                 memory.buildResponse(
                     1,
                     ResponseMemory.REPORT_BYTES,
-                    () -> memory.buildResponse(1, ResponseMemory.PAGE_BYTES, Responses::createEmpty)))
+                    () ->
+                        memory.buildResponse(1, ResponseMemory.PAGE_BYTES, Responses::createEmpty)))
         .as("a list during a replay")
         .doesNotThrowAnyException();
   }

@@ -115,6 +115,12 @@ class LocalClusterTest {
     }
     load.stopAndVerify();
     assertThat(cluster.getLogFile(1)).content().contains("has recovered in");
+    healCluster();
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(2), () -> cluster.getStatus().problems().isEmpty()))
+        .as(() -> cluster.getStatus().toString())
+        .isTrue();
   }
 
   @Test
@@ -220,12 +226,16 @@ class LocalClusterTest {
     waitUntilOnlyNode3IsAbsent();
   }
 
-  /** Waits until every group has demoted node 3, and no other replica is recovering. */
+  /**
+   * Waits until every group has demoted node 3, and no other replica is recovering. A replaced
+   * disk's copy of history waits for node 3, which has the only copy of some inputs.
+   */
   private static void waitUntilOnlyNode3IsAbsent() throws IOException {
     Polling.Condition isSettled =
         () -> {
           ClusterStatus status = cluster.getStatus();
-          return status.problems().size() == 1
+          return status.problems().stream().filter(it -> !it.contains("copying history")).count()
+                  == 1
               && status.demotedReplicaCount() == status.getPartitionCount() + 1;
         };
     assertThat(Polling.waitUntil(Duration.ofMinutes(1), isSettled))
