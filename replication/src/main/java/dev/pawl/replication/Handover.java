@@ -136,10 +136,7 @@ final class Handover {
 
   void process() {
     if (target == null && host.peers.isStopping(host.nodeId)) {
-      boolean isPaced = host.peers.getStopDurationMillis() < MAX_PACED_STOP_MILLIS;
-      startToPreferred(
-          id -> !isPaced || (!hasFitterAlternative(id) && tryAcquirePace(id)),
-          "this node is stopping");
+      startToPreferred(id -> !isStopPaced() || tryAcquirePace(id), "this node is stopping");
     }
     if (target == null && host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())) {
       startToPreferred(this::stallsLess, "this loop stalls repeatedly");
@@ -171,14 +168,21 @@ final class Handover {
     host.scheduler.wakeAt(group, deadlineNanos);
   }
 
+  /** Call it only while this node is stopping. */
+  private boolean isStopPaced() {
+    return host.peers.getStopDurationMillis() < MAX_PACED_STOP_MILLIS;
+  }
+
   /**
    * Returns whether {@code nodeId} refuses requests or has a hung disk, unlike another running
-   * replica. With an expired certificate it may not hear that replica, and would demote it.
+   * replica. With an expired certificate it may not hear that replica, and would demote it. Late in
+   * this node's stop, only a replica that can be elected counts.
    */
-  private boolean hasFitterAlternative(int nodeId) {
+  private boolean hasFitterAlternative(int nodeId, Membership membership) {
     IntPredicate isUnfit = id -> host.peers.get(id).syncDelayNanos >= host.electionTimeoutNanos;
     return isUnfit.test(nodeId)
-        && group.log.getMembership().getElectorate().getReplicas().stream()
+        && membership.getElectorate().getReplicas().stream()
+            .filter(id -> isStopPaced() || (membership.isVoter(id) && leader.isNormal(id)))
             .anyMatch(
                 id -> !host.peers.isStopping(id) && leader.isResponsive(id) && !isUnfit.test(id));
   }
@@ -203,9 +207,9 @@ final class Handover {
         && leader.hasAppliedRecentEntries(nodeId)
         && (host.peers.isClockTrusted(nodeId, membership) || mayTrustOwnClock(nodeId))
         && !host.peers.isStopping(nodeId)
-        && (!membership.voters().contains(host.nodeId)
-            || host.peers.isStopping(host.nodeId)
-            || !isLessFit(host.peers.get(nodeId)));
+        && (host.peers.isStopping(host.nodeId)
+            ? !hasFitterAlternative(nodeId, membership)
+            : !membership.voters().contains(host.nodeId) || !isLessFit(host.peers.get(nodeId)));
   }
 
   /** A former leader may still have the vote of a demoted node's clock, which this node lacks. */

@@ -98,6 +98,27 @@ class PlannedHandoverTest {
   }
 
   @Test
+  void stoppingLeaderRefusesATransferToANodeThatDeclinesLeadership() {
+    preferred.getHost().setLeadershipDeclined(true);
+    runBusy(1_000, cluster.getNode(3));
+    leader.getHost().prepareStop();
+
+    assertThat(leader.getHost().transferLeadership(GROUP, preferred.id)).isFalse();
+  }
+
+  @Test
+  void stoppingLeaderPrefersABusyNodeToOneThatDeclinesLeadership() {
+    TestNode busy = cluster.getNode(3);
+    preferred.getHost().setLeadershipDeclined(true);
+    runBusy(1_000, busy);
+    leader.getHost().prepareStop();
+
+    runBusy(11_000, busy);
+
+    assertThat(busy.isLeading(GROUP)).isTrue();
+  }
+
+  @Test
   void loadedHostRefusesHandoversForLessTimeAfterEachElection() {
     HandoverPacer pacer = new HandoverPacer(scheduler);
     List<Long> refusalSeconds = new ArrayList<>();

@@ -14,6 +14,7 @@ import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.Principal;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.testing.ExpectedFailure;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Which groups continue beside a dead node, and what the status says of the others. */
 class AvailabilityTest {
   private static final int PARTITION_COUNT = 12;
+  private static final String EMPTY_MODULE =
+      "(module (memory (export \"memory\") 1) (func (export \"on_message\")))";
 
   @Test
   void statusNamesTheCommandThatReplacesOneOfTwoVoters() {
@@ -354,24 +357,49 @@ class AvailabilityTest {
   @Test
   void twoNodesRestartInTurnBesideAnExpiredCertificate() {
     TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
-    cluster.events.runFor(3_000);
-    cluster.findProcess(3).node.setCertificateExpired(true);
-    cluster.events.runFor(12_000);
+    TestStream stream = new TestStream(cluster, "acme", "events", EMPTY_MODULE);
+    expireCertificateOfNode3(cluster);
 
     for (int nodeId : List.of(2, 1)) {
-      // A process exits after 13 s, even if it still awaits the promotion of the expired node.
-      var _ = cluster.findProcess(nodeId).node.prepareStop();
-      cluster.events.runFor(13_000);
-      cluster.kill(nodeId);
-      cluster.cutDirection(nodeId, 3);
-      cluster.start(nodeId);
-      cluster.events.runFor(15_000);
+      restartBesideNode3(cluster, nodeId);
+
+      NodeStatus status = cluster.callNode(nodeId, new GetNodeStatus());
+      assertThat(status.groupIds()).hasSize(PARTITION_COUNT + 1);
+      assertThat(status.recoveringGroupIds()).as("recovering on node %d", nodeId).isEmpty();
     }
 
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
         .as("leaders after both restarts")
         .isNotEmpty()
         .doesNotContain(0);
+    cluster.callCatalog(new CreateTenant("other"));
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key-" + index).toList();
+    assertThat(keys.stream().map(stream::getPartition).distinct()).hasSize(PARTITION_COUNT);
+    assertThat(stream.sendMessages(0, keys, "payload")).isEqualTo(keys.size());
+  }
+
+  @Test
+  @ExpectedFailure(value = "loss9/02", message = "leaders after the override")
+  void overrideEndsTheWaitForARunningNodeWithAnExpiredCertificate() {
+    TestCluster cluster = crashNode1BesideAnExpiredCertificate();
+
+    cluster.callNode(2, new ProceedWithout(3, false));
+    cluster.events.runFor(20_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .as("leaders after the override")
+        .doesNotContain(0);
+  }
+
+  @Test
+  void overrideEndsTheWaitForAStoppedNodeWithAnExpiredCertificate() {
+    TestCluster cluster = crashNode1BesideAnExpiredCertificate();
+    cluster.kill(3);
+
+    cluster.callNode(2, new ProceedWithout(3, false));
+    cluster.events.runFor(20_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).isNotEmpty().doesNotContain(0);
   }
 
   @Test
@@ -385,6 +413,35 @@ class AvailabilityTest {
     cluster.events.runFor(10_000);
 
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).containsOnly(1, 2);
+  }
+
+  private static void expireCertificateOfNode3(TestCluster cluster) {
+    cluster.events.runFor(3_000);
+    cluster.findProcess(3).node.setCertificateExpired(true);
+    cluster.events.runFor(12_000);
+  }
+
+  private static void restartBesideNode3(TestCluster cluster, int nodeId) {
+    // A process exits after 13 s, even if it still awaits the promotion of the expired node.
+    var _ = cluster.findProcess(nodeId).node.prepareStop();
+    cluster.events.runFor(13_000);
+    crashAndRestartBesideNode3(cluster, nodeId);
+  }
+
+  /** A new process cannot connect to a node whose certificate has expired. */
+  private static void crashAndRestartBesideNode3(TestCluster cluster, int nodeId) {
+    cluster.kill(nodeId);
+    cluster.cutDirection(nodeId, 3);
+    cluster.start(nodeId);
+    cluster.events.runFor(15_000);
+  }
+
+  private static TestCluster crashNode1BesideAnExpiredCertificate() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    expireCertificateOfNode3(cluster);
+    restartBesideNode3(cluster, 2);
+    crashAndRestartBesideNode3(cluster, 1);
+    return cluster;
   }
 
   private static void stopAsPlanned(TestCluster cluster, int nodeId) {
