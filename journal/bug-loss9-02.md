@@ -2,6 +2,8 @@
 
 - **Found by** an independent, model-run test of the fix of `bug-loss6-01.md`.
 - **Symptom.** The certificate of node 3 expired, node 2 restarted, and node 1 then crashed and restarted. The catalog and 8 of 12 partitions had no leader. `proceed-without 3` reported success, but they still waited. No data was lost.
-- **Cause.** Neither restarted node can connect to node 3, so they wait as in `bug-D4.md`. Node 3 can still connect to them, and each of its frames ends its exclusion (`Peers.onFrame`).
+- **Cause.** Neither restarted node can connect to node 3, so they wait as in `bug-D4.md`. Node 3 can still connect to them, and each of its frames ends its exclusion (`Peers.onFrame`). That is not the whole cause, and the rest is unknown.
+- **Tried and failed.** With the exclusion kept despite those frames, the test below still failed. That change would also let an election ignore a node that has returned with newer data.
+  Not tried: refusing the command while the node sends frames.
 - **Open.** Renew the certificate, or stop node 3 before `proceed-without 3`.
 - **Test.** `AvailabilityTest.overrideEndsTheWaitForARunningNodeWithAnExpiredCertificate` is an expected failure. `overrideEndsTheWaitForAStoppedNodeWithAnExpiredCertificate` shows the workaround.
