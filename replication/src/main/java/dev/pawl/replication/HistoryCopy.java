@@ -47,12 +47,16 @@ final class HistoryCopy {
   }
 
   /**
-   * Returns whether this replica may still get the entry at {@code index}. A copy waits only for
-   * those that are at a later entry, so no two wait for each other.
+   * Returns whether this replica may still get the entries before {@code index}. A copy waits only
+   * for one that is at a later entry or waits for a silent node, so no two wait for each other.
    */
   boolean isBehind(long index) {
+    boolean awaitsSilentSource = isSuspended && sources != null && sources.hasSilentSource();
     return index > group.log.getCommitIndex()
-        || (isPending() && (successor == null || index < successor.index()));
+        || (isPending()
+            && (successor == null
+                || index < successor.index()
+                || (index == successor.index() && awaitsSilentSource)));
   }
 
   private boolean hasCommittedEntry() {

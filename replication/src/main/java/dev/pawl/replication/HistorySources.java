@@ -1,6 +1,7 @@
 package dev.pawl.replication;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,7 @@ final class HistorySources {
   private static final long MOVE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Group group;
-  private final List<Integer> sourceIds;
+  private final List<Integer> sourceIds = new ArrayList<>();
   private final Set<Integer> silentIds = new HashSet<>();
 
   /** The sources that lack the current chunk's successor, but may still get it. */
@@ -29,14 +30,7 @@ final class HistorySources {
 
   HistorySources(Group group) {
     this.group = group;
-    // A replica that a move has replaced is among the settled voters, and is deleted afterwards.
-    sourceIds =
-        Stream.concat(
-                group.log.getMembership().getAllMembers().stream(),
-                group.demotionRules.getSettledVoters().stream())
-            .distinct()
-            .filter(id -> id != group.host.nodeId)
-            .toList();
+    startChunk();
   }
 
   /** Returns whether some source has not been asked for the current chunk. */
@@ -53,8 +47,9 @@ final class HistorySources {
     moveTo(0);
   }
 
+  /** A replica that has left the group gets no more entries, and never ends a recovery. */
   void onResponse(boolean isBehind) {
-    if (isBehind) {
+    if (isBehind && group.log.getMembership().getAllMembers().contains(getCurrentId())) {
       behindIds.add(getCurrentId());
     }
     moveTo(sourceIndex + 1);
@@ -77,6 +72,10 @@ final class HistorySources {
 
   boolean isSilent(int sourceId) {
     return silentIds.contains(sourceId);
+  }
+
+  boolean hasSilentSource() {
+    return !silentIds.isEmpty();
   }
 
   List<Integer> getMissingIds() {
@@ -110,7 +109,19 @@ final class HistorySources {
         || group.host.getNowNanos() - missingSinceNanos < MOVE_TIMEOUT_NANOS;
   }
 
+  /** A move may add a source at any time. The one that it replaces is among the settled voters. */
+  private void addNewSources() {
+    Set<Integer> knownIds = Set.copyOf(sourceIds);
+    Stream.concat(
+            group.log.getMembership().getAllMembers().stream(),
+            group.demotionRules.getSettledVoters().stream())
+        .distinct()
+        .filter(id -> id != group.host.nodeId && !knownIds.contains(id))
+        .forEach(sourceIds::add);
+  }
+
   private void moveTo(int firstIndex) {
+    addNewSources();
     attemptCount = 0;
     sourceIndex = firstIndex;
     while (hasCurrent() && silentIds.contains(getCurrentId())) {

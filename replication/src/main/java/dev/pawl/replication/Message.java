@@ -132,7 +132,7 @@ sealed interface Message {
   /** Asks any replica for the history that precedes {@code successor}. */
   record HistoryRequest(LogPosition successor) implements Message {}
 
-  /** {@code isBehind} means that the sender lacks {@code successor}, but may still get it. */
+  /** {@code isBehind} means that the sender lacks that history, but may still get it. */
   record HistoryResponse(LogPosition successor, HistoryChunk chunk, boolean isBehind)
       implements Message {}
 

@@ -263,6 +263,58 @@ class HistoryCopyTest {
   }
 
   @Test
+  void repairWaitsForTheSourceThatARebuiltReplicaWaitsFor() {
+    TestCluster cluster = createCluster();
+    cluster.commitCommands(500);
+    cluster.runFor(300);
+    TestNode rebuilt = cluster.waitForLeader();
+    long index = rebuilt.getStatus(GROUP).commitIndex() - 1;
+    TestNode deferred = findDeferredNode(cluster, index);
+    TestNode source = cluster.getNode(6 - rebuilt.id - deferred.id);
+    TestNode added = cluster.getNode(4);
+    rebuilt.loseDisk(GROUP);
+    cluster.runFor(10_000);
+    source.kill();
+    rebuilt.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(10_000);
+
+    List<TestNode> voters = List.of(rebuilt, deferred, added);
+    cluster.startMove(voters, 1);
+    voters.forEach(voter -> voter.getHost().setSettledVoters(GROUP, List.of(1, 2, 3)));
+    cluster.runFor(20_000);
+    source.start();
+
+    cluster.waitUntil("the history is copied", () -> !added.getStatus(GROUP).isCopyingHistory());
+    assertThat(added.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+  }
+
+  @Test
+  void runningCopyAsksTheReplicaThatAMoveHasAdded() {
+    TestCluster cluster = createCluster();
+    cluster.commitCommands(500);
+    cluster.runFor(300);
+    TestNode rebuilt = cluster.waitForLeader();
+    long index = rebuilt.getStatus(GROUP).commitIndex() - 1;
+    TestNode deferred = findDeferredNode(cluster, index);
+    TestNode source = cluster.getNode(6 - rebuilt.id - deferred.id);
+    TestNode added = cluster.getNode(4);
+    rebuilt.loseDisk(GROUP);
+    cluster.runFor(10_000);
+    cluster.network.cutLink(source, rebuilt);
+    rebuilt.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(1_000);
+
+    cluster.move(List.of(rebuilt, deferred, added), 1);
+    added.getHost().setSettledVoters(GROUP, List.of(1, 2, 3));
+    cluster.runFor(5_000);
+    cluster.waitUntil("the move is copied", () -> !added.getStatus(GROUP).isCopyingHistory());
+    source.kill();
+    cluster.runFor(40_000);
+
+    assertThat(rebuilt.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+  }
+
+  @Test
   void isolatedReplicaContinuesItsCopyAfterTheOutage() {
     TestCluster cluster = createCluster();
     TestNode moved = moveWithoutCopy(cluster);
@@ -289,6 +341,28 @@ class HistoryCopyTest {
 
     assertThat(moved.getStatus(GROUP).isCopyingHistory()).isFalse();
     assertThat(moved.readEntry(GROUP, 10)).isNotNull();
+  }
+
+  @Test
+  void moveDoesNotWaitForFormerVotersThatHaveRestarted() {
+    TestCluster cluster = createCluster();
+    cluster.commitCommands(500);
+    cluster.runFor(150_000); // The oldest entries expire, so that the copy ends at an empty answer.
+    cluster.commitCommands(500);
+    TestNode moved = cluster.getNode(4);
+    moved.getHost().setHistoryCopyEnabled(false);
+    cluster.move(cluster.getNodes().subList(2, 5), 1);
+    moved.getHost().setSettledVoters(GROUP, List.of(1, 2, 3));
+    cluster.runFor(2_000);
+
+    for (TestNode former : cluster.getNodes().subList(0, 2)) {
+      former.restart();
+      former.getHost().setHistoryCopyEnabled(true);
+    }
+    moved.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(10_000);
+
+    assertThat(moved.getStatus(GROUP).isCopyingHistory()).isFalse();
   }
 
   /** Replaces node 1 with node 4, which is returned. */
