@@ -4,5 +4,8 @@
 - **How it showed:** For a copy at the addresses of removed nodes, the command was refused because a node ran at two addresses.
 - **Cause:** `client.properties` keeps the addresses of removed nodes, so it agreed with the copy's files, and since [leads5/05](bug-leads5-05.md) all of its addresses were then used.
 - **Fix:** The command first polls the configured addresses. If a node there reports a registered address that `client.properties` lists, only the configured ones count.
-- **Cost:** One more poll if the file lists further addresses. If none of such a copy's nodes runs, contrary to the documented steps, its directory still looks like one whose other nodes' files are elsewhere.
+- **Cost:** One more poll if the file lists further addresses.
 - **Test:** `ClusterCommandsTest.copyAtTheAddressesOfRemovedNodesNeverReachesTheOriginal`.
+- **Second fix:** If none of the copy's nodes ran, the command still changed the address of a stopped node of the original. Now, if no configured address answers and a node with a configured id answers at a listed one,
+  only the configured ones count, so the command is refused. A directory whose only files are stale ones of moved nodes then needs `--address`.
+  The test is `ClusterCommandsTest.stoppedCopyAtTheAddressesOfRemovedNodesNeverReachesTheOriginal`.

@@ -225,7 +225,38 @@ class ClusterCommandsTest {
     copyCluster(port);
     runPawl("cluster up --data-dir DIR");
     assertFails("cluster up --data-dir DIR/copy", 1, "node set-address 3");
-    // The credentials keep the addresses of removed nodes.
+    List<String> addresses = addRemovedNodesToCopy(port);
+
+    assertThat(runPawl("node set-address 1 %s --data-dir DIR/copy".formatted(addresses.get(3))))
+        .contains("nodes [2, 3]");
+
+    assertThat(new ClusterDirectory(directory.resolve("copy")).readCredentials().addresses())
+        .map(Object::toString)
+        .containsExactlyInAnyOrderElementsOf(addresses.subList(3, 6));
+  }
+
+  @Test
+  void stoppedCopyAtTheAddressesOfRemovedNodesNeverReachesTheOriginal() throws IOException {
+    int port = Ports.findFreeRange(6);
+    runPawl("cluster up --data-dir DIR --partitions 4 --base-port " + port + SMALL_NODES);
+    runPawl("cluster down --data-dir DIR");
+    copyCluster(port);
+    runPawl("cluster up --data-dir DIR");
+    List<String> addresses = addRemovedNodesToCopy(port);
+    LocalCluster.open(directory).stop(1);
+    runPawl("tenant create original --data-dir DIR");
+
+    Result result =
+        execute("node set-address 1 %s --data-dir DIR/copy".formatted(addresses.get(3)));
+
+    assertThat(getNodeFields("address").getFirst())
+        .as("address of the original's node 1 after %s", result)
+        .isEqualTo(addresses.getFirst());
+    assertThat(result.err).contains("no member of a cluster answers");
+  }
+
+  /** Lists six addresses in the copy's credentials, as after the removal of nodes 4 to 6. */
+  private List<String> addRemovedNodesToCopy(int port) throws IOException {
     List<String> addresses =
         IntStream.range(port, port + 6).mapToObj(number -> "127.0.0.1:" + number).toList();
     Path credentials = directory.resolve("copy/client.properties");
@@ -234,13 +265,7 @@ class ClusterCommandsTest {
         Files.readString(credentials)
             .replaceFirst("(?m)^address.*", "address=" + String.join(",", addresses)));
     Files.writeString(directory.resolve("copy/last-node-id"), "6");
-
-    assertThat(runPawl("node set-address 1 %s --data-dir DIR/copy".formatted(addresses.get(3))))
-        .contains("nodes [2, 3]");
-
-    assertThat(new ClusterDirectory(directory.resolve("copy")).readCredentials().addresses())
-        .map(Object::toString)
-        .containsExactlyInAnyOrderElementsOf(addresses.subList(3, 6));
+    return addresses;
   }
 
   @Test

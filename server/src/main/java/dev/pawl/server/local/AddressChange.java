@@ -26,23 +26,34 @@ public final class AddressChange {
   /**
    * Returns the addresses at which to reach the nodes of {@code directory}. A copy's credentials
    * can agree with its files and still list the original, if it runs where removed nodes did. Its
-   * nodes then report the original's addresses as their registered ones.
+   * nodes then report the original's addresses as their registered ones. If none of them runs, the
+   * original's nodes answer with their ids.
    */
   public static List<Address> selectAddresses(ClusterDirectory directory, Credentials credentials)
       throws IOException {
     List<Address> listed = directory.listNodeAddresses();
-    List<Address> configured =
-        directory.readNodeConfigs().stream().map(NodeConfig::address).toList();
+    List<NodeConfig> configs = directory.readNodeConfigs();
+    List<Address> configured = configs.stream().map(NodeConfig::address).toList();
     if (configured.isEmpty() || configured.containsAll(listed)) {
       return listed;
     }
+    Map<Address, NodeStatus> statuses =
+        new ClusterOperator(credentials.withAddresses(configured)).pollNodes();
     boolean listsOriginal =
-        new ClusterOperator(credentials.withAddresses(configured))
-            .pollNodes().values().stream()
+        statuses.isEmpty()
+            ? hasRunningNode(credentials.withAddresses(listed), configs)
+            : statuses.values().stream()
                 .flatMap(status -> Stream.ofNullable(status.registeredAddress()))
                 .map(Address::parse)
                 .anyMatch(listed::contains);
     return listsOriginal ? configured : listed;
+  }
+
+  /** Returns whether a node with the id of one of {@code configs} answers. */
+  private static boolean hasRunningNode(Credentials credentials, List<NodeConfig> configs) {
+    List<Integer> nodeIds = configs.stream().map(NodeConfig::nodeId).toList();
+    return new ClusterOperator(credentials)
+        .pollNodes().values().stream().anyMatch(status -> nodeIds.contains(status.spec().id()));
   }
 
   /** Returns the members whose addresses must also be set before this one takes effect. */
