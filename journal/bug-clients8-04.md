@@ -6,3 +6,4 @@
 - **Fix:** A record with the exact name of the key's column is also a header if it has no number and no empty field, and the row above has a number. No fix is possible for `region,id,2025` below `id,name,2024`: the same bytes are a valid row whose name is `id`.
 - **Cost:** A row that has the key column's name as a value, and text in place of every number, is refused with its line.
 - **Test:** `InputOptionsTest.refusesASecondHeaderThatMovesTheKeyAndRenamesTheOtherColumns`, and `refusesASecondHeaderThatHasOneKnownNameAndANumber`, which is expected to fail.
+- **Later:** This rule refused valid rows, and [clients9/01](bug-clients9-01.md) replaced it.

@@ -207,6 +207,34 @@ class InputOptionsTest {
     assertThat(readAll("id,unit,fuel\na,l,200\nb,id,\nc,id,5\n", KEY_FIELD)).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a,id,41~b,id,N/A~", "a,engine,41~b,id,offline~"})
+  void rowWithoutNumbersMayContainTheNameOfTheKey(String rows) throws IOException {
+    assertThat(readAll("id,scope,value\n" + rows.replace('~', '\n'), KEY_FIELD)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,speed,fuel,~a,41,200,~kph,id,liters,~",
+        ",id,speed~x,a,41~,kph,id~",
+        "id,speed,fuel~a,41,200~Kph,Id,Liters~"
+      })
+  void refusesASecondHeaderThatHasTheNameOfTheKeyBelowANumber(String lines) {
+    assertThatThrownBy(() -> readAll(lines.replace('~', '\n'), KEY_FIELD))
+        .hasMessageContainingAll("line 3", "second header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,,", "a,Ann,200"})
+  @ExpectedFailure(value = "clients9/02", message = "error for the second header")
+  void refusesASecondHeaderThatHasTheNameOfTheKeyBelowNoNumber(String row) {
+    String input = "id,driver,fuel\n" + row + "\nname,id,liters\n";
+    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
+        .as("error for the second header")
+        .isNotNull();
+  }
+
   @Test
   @ExpectedFailure(value = "clients8/04", message = "error for the second header")
   void refusesASecondHeaderThatHasOneKnownNameAndANumber() {

@@ -134,14 +134,7 @@ final class CsvColumns {
     }
     return hasSeveralNames
         ? hasAnchorName || hasNameBelowNumber || similarCount >= distinctNames.size() - 1
-        : fields.contains(anchorName) && hasOnlyTextBelowNumbers(fields, previousRow);
-  }
-
-  private static boolean hasOnlyTextBelowNumbers(
-      List<String> fields, @Nullable CsvRecord previousRow) {
-    return previousRow != null
-        && previousRow.getFields().stream().anyMatch(CsvHeaderFinder::isNumber)
-        && fields.stream().noneMatch(field -> field.isEmpty() || CsvHeaderFinder.isNumber(field));
+        : hasAnchorName && hasNameBelowNumber;
   }
 
   InputRow createRow(CsvRecord record) throws IOException {
