@@ -66,6 +66,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
   private PeriodicRequest<Streams> streamListing = new PeriodicRequest<>(this::listStreams);
+  private HistoryMonitor history;
 
   /** Whether a partition has passed to another member without a commit. */
   private boolean hasLostPartition;
@@ -89,6 +90,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
     this.consumer = consumer;
     this.rereadConsumer = rereadConsumer;
     this.checkpoints = checkpoints;
+    history = new HistoryMonitor(context.client());
   }
 
   /** Runs one member of the consumer group until {@code isStopping} returns true. */
@@ -134,6 +136,8 @@ final class KafkaSource implements ConsumerRebalanceListener {
     }
     // An earlier reply may be older than what the last owner delivered.
     streamListing = new PeriodicRequest<>(this::listStreams);
+    // The dead letters of a new partition wait for its history id.
+    history = new HistoryMonitor(context.client());
     LOG.info("Source {} was assigned {}", options.name(), partitions);
   }
 
@@ -158,7 +162,6 @@ final class KafkaSource implements ConsumerRebalanceListener {
 
   private void consumeUntil(BooleanSupplier isStopping) {
     consumer.subscribe(List.of(options.topic()), this);
-    HistoryMonitor history = new HistoryMonitor(context.client());
     long committedAtNanos = System.nanoTime();
     try {
       while (!isStopping.getAsBoolean()) {

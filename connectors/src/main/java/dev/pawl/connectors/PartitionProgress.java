@@ -98,10 +98,14 @@ final class PartitionProgress {
         pendingPosition == LogPosition.NONE ? getReadPosition() : pendingPosition, epochEnds);
   }
 
+  boolean hasHistoryId() {
+    return start.historyId() != Checkpoint.ANY_HISTORY_ID;
+  }
+
   /** Throws {@link RestartRequiredException} if Pawl may have lost acknowledged records. */
   void checkHistory(long historyId) {
     latestHistoryId = historyId;
-    if (start.historyId() == Checkpoint.ANY_HISTORY_ID) {
+    if (!hasHistoryId()) {
       start = start.withHistoryId(historyId);
       firstHistoryListener.accept(start);
     } else if (historyId != start.historyId()) {

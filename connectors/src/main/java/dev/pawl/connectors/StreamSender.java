@@ -47,8 +47,12 @@ final class StreamSender {
 
   private record Closed(long reopenAtNanos) implements State {}
 
-  /** The answer holds for the records up to {@code lastPosition}, which preceded the request. */
-  private record Resolving(CompletableFuture<StreamDefinition> stream, long lastPosition)
+  /**
+   * The answer holds for the records up to {@code lastPosition}, which preceded the request. {@code
+   * followsHistoryId} says whether the partition's history id preceded it too.
+   */
+  private record Resolving(
+      CompletableFuture<StreamDefinition> stream, long lastPosition, boolean followsHistoryId)
       implements State {}
 
   private record Resolved(int streamId) implements State {}
@@ -172,7 +176,8 @@ final class StreamSender {
             .client()
             .call(Frames.CATALOG_GROUP, new DescribeStream(route.tenant(), route.stream()))
             .whenComplete((_, _) -> context.requestPermits().release()),
-        queue.getLastUnsentPosition());
+        queue.getLastUnsentPosition(),
+        progress.hasHistoryId());
   }
 
   private State checkStream(Resolving resolving) {
@@ -184,6 +189,10 @@ final class StreamSender {
       if (!UNROUTABLE_CODES.contains(e.getCode())
           || context.router() instanceof RecordRouter.Fixed) {
         throw e;
+      }
+      if (!resolving.followsHistoryId()) {
+        // A restore of the stream causes a second read only if it changes the stored history id.
+        return new Closed(System.nanoTime() + Duration.ofMillis(MIN_BACKOFF_MILLIS).toNanos());
       }
       if (!bindings.tryBindMissing(route, e.getCode() == ErrorCode.PERMISSION_DENIED, getBounds())
           || !bindings.getDeliveryLimit().allowsDelivery(resolving.lastPosition())) {
