@@ -26,6 +26,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -56,9 +57,15 @@ record KafkaCluster(Map<String, Object> properties) {
   }
 
   Duration getDeliveryTimeout() {
-    String name = ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG;
-    Object millis =
-        properties.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
+    return getDuration(ProducerConfig.configDef(), ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG);
+  }
+
+  Duration getSessionTimeout() {
+    return getDuration(ConsumerConfig.configDef(), ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
+  }
+
+  private Duration getDuration(ConfigDef definition, String name) {
+    Object millis = properties.getOrDefault(name, definition.defaultValues().get(name));
     return Duration.ofMillis(Long.parseLong(String.valueOf(millis).strip()));
   }
 

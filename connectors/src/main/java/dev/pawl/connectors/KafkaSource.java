@@ -72,8 +72,8 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private boolean hasLostPartition;
 
   /**
-   * Is set from a commit that failed until one succeeds. Another member may own the partitions, and
-   * this one would deliver under outdated bindings.
+   * Is set from a commit that failed, or a session timeout without a commit, until one succeeds.
+   * Another member may own the partitions, and this one would deliver under outdated bindings.
    */
   private boolean mayBeExpelled;
 
@@ -162,11 +162,15 @@ final class KafkaSource implements ConsumerRebalanceListener {
 
   private void consumeUntil(BooleanSupplier isStopping) {
     consumer.subscribe(List.of(options.topic()), this);
+    Duration sessionTimeout = kafka.getSessionTimeout();
     long committedAtNanos = System.nanoTime();
+    long confirmedAtNanos = committedAtNanos;
     try {
       while (!isStopping.getAsBoolean()) {
         pollRecords();
         history.pollHistoryId().ifPresent(this::checkHistory);
+        // While a JoinGroup request is unanswered, commits fail locally and no heartbeat is sent.
+        mayBeExpelled |= PartitionLog.hasElapsed(confirmedAtNanos, sessionTimeout);
         if (!mayBeExpelled) {
           forEachBuffer(this::advancePartition);
         }
@@ -181,6 +185,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
           // An expelled member, whose commit fails, would bind with outdated progress.
           if (trySaveCheckpoints(List.of())) {
             mayBeExpelled = false;
+            confirmedAtNanos = System.nanoTime();
             streamListing.pollReply().ifPresent(this::bindNewStreams);
           }
           committedAtNanos = System.nanoTime();
