@@ -206,7 +206,7 @@ final class PartitionBuffer {
   }
 
   /**
-   * Binds each of {@code streams} that is new under a known name, without waiting for its first
+   * Binds each of {@code streams} that {@link StreamBindings#needsBinding needs it}, without waiting for its first
    * record, which a crash would leave with an unknown outcome. Flush the dead letters first.
    */
   void bindNewStreams(Map<Route, StreamDefinition> streams) {
@@ -214,7 +214,7 @@ final class PartitionBuffer {
     Partitioner partitioner = context.client().getRouting().partitioner();
     streams.forEach(
         (route, stream) -> {
-          if (!bindings.hasBinding(route)
+          if (!bindings.needsBinding(route)
               || (stream.isRestored() && partitioner.findOrigin(stream.id()) == null)) {
             return;
           }

@@ -41,6 +41,9 @@ final class StreamBindings {
   /** Records can name any number of missing streams, so those are bound only up to this count. */
   private static final int MAX_MISSING_NAME_COUNT = 4096;
 
+  /** Most streams may have no record in this partition, so those are bound up to this count. */
+  private static final int MAX_IDLE_NAME_COUNT = 4096;
+
   /** Keeps the progress below Kafka's default limit on a record, with names of any length. */
   private static final int MAX_CLOSED_ROUTE_COUNT = 1500;
 
@@ -208,7 +211,15 @@ final class StreamBindings {
     return writer.writeValue(PROGRESS_KEY, text);
   }
 
-  boolean hasBinding(Route route) {
+  /**
+   * Returns whether a listed stream named {@code route} is bound before its first record. A source
+   * that stores no bindings may have delivered to any name, and a successor must not get that.
+   */
+  boolean needsBinding(Route route) {
+    return hasBinding(route) || (unboundEnd > 0 && historiesByRoute.size() < MAX_IDLE_NAME_COUNT);
+  }
+
+  private boolean hasBinding(Route route) {
     return historiesByRoute.containsKey(route);
   }
 
