@@ -169,6 +169,13 @@ final class KafkaSink {
 
   /** Returns true when the sink may stop, and false if the topic must be verified again. */
   private boolean copyWhileVerified(OutputConsumer consumer, BooleanSupplier isStopping) {
+    if (committedCursor == null) {
+      // If Kafka loses every later cursor, only this one shows that Pawl has released outputs.
+      consumer.checkStart();
+      Cursor startCursor = consumer.getCursorFromCommitted();
+      producer.beginTransaction();
+      commitProgress(startCursor, committedRecords);
+    }
     CompletableFuture<Done> subscriptionCommit = CompletableFuture.completedFuture(new Done());
     while (!isStopping.getAsBoolean() || !writtenOutputs.isEmpty()) {
       List<Output> outputs = consumer.poll(POLL_TIMEOUT);
