@@ -68,7 +68,7 @@ class AcceptedDataLossTest extends ConnectorTestBase {
     }
   }
 
-  private static boolean tryAcceptDataLoss() {
+  static boolean tryAcceptDataLoss() {
     try {
       PawlClient.callOnce(cluster.getClientOptions(), new ProceedWithout(List.of(1, 2), true));
       return true;

@@ -221,6 +221,10 @@ abstract class ConnectorTestBase {
     return Files.readString(getLogFile());
   }
 
+  long countFailedCommits() throws IOException {
+    return getLogText().lines().filter(line -> line.contains("commit its offsets later")).count();
+  }
+
   void waitUntil(String description, Polling.Condition condition) throws IOException {
     boolean isMet = Polling.waitUntil(TIMEOUT, condition);
     assertThat(isMet).as("%s; the connectors logged:%n%s", description, getLogText()).isTrue();

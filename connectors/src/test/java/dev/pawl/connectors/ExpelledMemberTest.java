@@ -3,7 +3,6 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +39,5 @@ class ExpelledMemberTest extends ConnectorTestBase {
     assertThat(readUncommittedOutputs(route)).hasSize(KEY_COUNT);
     startReplica(2);
     waitForRounds(route, 1, 2);
-  }
-
-  private long countFailedCommits() throws IOException {
-    return getLogText().lines().filter(line -> line.contains("commit its offsets later")).count();
   }
 }

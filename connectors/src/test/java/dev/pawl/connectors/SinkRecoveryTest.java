@@ -55,6 +55,29 @@ class SinkRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
+  void lossOfEveryCursorSinceTheFirstStartIsReported() throws Exception {
+    Route route = createStream("initial");
+    createPartition("initial");
+    ChildJvm sink = startSink(route);
+    waitUntil("the sink has started", () -> getLogText().contains("is writing to topic"));
+    sink.stop();
+    long cursorBytes = kafka.getSegmentBytes("pawl-cursor-initial");
+    copyOutput(route, "first");
+    long outputBytes = kafka.getSegmentBytes("initial");
+    copyOutput(route, "lost");
+    kafka.truncateSegments(Map.of("pawl-cursor-initial", cursorBytes, "initial", outputBytes));
+    Output next = emitOutput(route, "next");
+
+    ChildJvm restarted = startSink(route);
+
+    waitUntil(
+        "the sink exits or writes",
+        () -> !restarted.process().isAlive() || readOutputIds("initial").contains(next.getId()));
+    assertThat(readOutputIds("initial")).hasSize(1);
+    checkFailure(restarted, "--accept-data-loss=cursor:");
+  }
+
+  @Test
   void exitStatusAfterACommitDiffersFromThatOfAnUnhandledSigterm() throws Exception {
     Route route = createStream("status");
     createPartition("status");

@@ -2,12 +2,18 @@ package dev.pawl.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +103,44 @@ class SourceRecoveryTest extends ConnectorTestBase {
         () -> !source.process().isAlive() || !readUncommittedOutputs(route).isEmpty());
     assertThat(getLogText()).doesNotContain("Pawl may lack");
     waitForRounds(route, 2);
+  }
+
+  @Test
+  @ExpectedFailure(value = "kafka6/01", message = "the source has exited")
+  void restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted() throws Exception {
+    Route route = createStream("policy");
+    TopicPartition partition = createPartition("policy");
+    String backupId = createBackup();
+    writeRounds(partition, route + "/", 1, 2);
+    runSourceToEnd(partition, BY_PREFIX);
+    setTopicConfig("policy", "segment.ms", "1000");
+    setTopicConfig("policy", "cleanup.policy", "compact");
+    waitUntil(
+        "offset 0 is compacted",
+        () -> {
+          // Kafka compacts a segment only after a write has closed it.
+          writeRecords("policy", List.of(route + "/filler"), new byte[0]);
+          List<Long> offsets = new ArrayList<>();
+          kafka.readRecords(
+              List.of(partition), new HashMap<>(), record -> offsets.add(record.offset()));
+          return !offsets.contains(0L);
+        });
+    setTopicConfig("policy", "cleanup.policy", "delete");
+    replaceTenant(backupId, "policy");
+
+    ChildJvm source = startSource("policy", BY_PREFIX);
+
+    waitUntil(
+        "the source exits or applies a record",
+        () -> !source.process().isAlive() || !readUncommittedOutputs(route).isEmpty());
+    assertThat(source.process().isAlive()).as("the source has exited").isFalse();
+  }
+
+  private static void setTopicConfig(String topic, String name, String value) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    KafkaCluster.await(
+        kafka.getAdmin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
   }
 
   private static TopicPartition createCompactedPartition(String topic) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.connectors.DeliveryProgress.Bounds;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -93,7 +94,7 @@ class StreamBindingsTest {
           addReadPosition();
         }
         case LIST_STREAMS -> {
-          if (current != null && bindings.hasBinding(ROUTE)) {
+          if (current != null && bindings.needsBinding(ROUTE)) {
             checkStart();
           }
         }
@@ -197,6 +198,37 @@ class StreamBindingsTest {
         model.run(Step.values()[random.nextInt(Step.values().length)], random);
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "kafka9/03", message = "start of the successor")
+  void idleStreamIsBoundAfterAnUpgradeWithAnyNumberOfNames() {
+    Model model = new Model();
+    Random random = new Random(0);
+    model.create();
+    model.run(Step.DELIVER_WITHOUT_BINDINGS, random);
+    for (int index = 0; index < 4096; index++) {
+      model.bindings.tryBindMissing(new Route("other", "name-" + index), false, Bounds.NONE);
+    }
+    model.run(Step.LIST_STREAMS, random);
+    model.create();
+
+    assertThat(model.bind(model.current).getMaxEnd()).as("start of the successor").isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedFailure(value = "expelled-member", message = "start of the successor")
+  void pausedOwnerBindsNoStreamAtItsOutdatedProgress() {
+    Model model = new Model();
+    model.create();
+    model.deliver();
+    StreamBindings paused = model.bindings;
+    model.bindings = model.openBindings(false);
+    model.deliver();
+    model.create();
+    model.bindings = paused;
+
+    assertThat(model.bind(model.current).getMaxEnd()).as("start of the successor").isEqualTo(20);
   }
 
   @Test

@@ -152,12 +152,18 @@ final class TestKafka implements AutoCloseable {
 
   /** Does what a power loss does: node 1 restarts with only {@code sizeBytes} of that segment. */
   void truncateSegment(String topic, long sizeBytes) throws IOException {
+    truncateSegments(Map.of(topic, sizeBytes));
+  }
+
+  void truncateSegments(Map<String, Long> sizeBytesByTopic) throws IOException {
     // The controller would refuse a killed broker until its session has expired.
     stopNode(CONTROLLER_ID);
     Files.delete(directory.resolve("broker-1/.kafka_cleanshutdown"));
     Files.delete(directory.resolve("broker-1/recovery-point-offset-checkpoint"));
-    try (FileChannel segment = FileChannel.open(getSegmentFile(topic), StandardOpenOption.WRITE)) {
-      segment.truncate(sizeBytes);
+    for (Map.Entry<String, Long> entry : sizeBytesByTopic.entrySet()) {
+      try (var segment = FileChannel.open(getSegmentFile(entry.getKey()), StandardOpenOption.WRITE)) {
+        segment.truncate(entry.getValue());
+      }
     }
     startNode(CONTROLLER_ID);
   }

@@ -69,6 +69,43 @@ class UnseenStreamTest extends ConnectorTestBase {
   }
 
   @Test
+  void restoredStreamGetsTheFirstDeadLettersOfANewSource() throws Exception {
+    Route route = createStream("first");
+    TopicPartition partition = createPartition("first");
+    String backupId = createBackup();
+    client.getAdmin().removeTenant("first");
+    deliverRound(partition, route, 1);
+    restoreTenant(backupId, "first");
+
+    deliverRound(partition, route, 2);
+
+    checkRounds(route, 1, 2);
+  }
+
+  @Test
+  void newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade() throws Exception {
+    Route route = createStream("idle");
+    TopicPartition partition = createPartition("idle");
+    deliverRoundWithoutBindings(partition, route, 1);
+    // The source binds this name's next stream from a listing, which also has the idle stream.
+    Route probe = new Route("idle", "probe");
+    writeRounds(partition, probe + "/", 1, 1);
+    ChildJvm source = startNamedSource("idle", "idle", BY_PREFIX, 1);
+    waitForCommitAtEnd("idle", partition);
+    deployCounter(probe);
+    waitUntil(
+        "the source has listed the streams",
+        () -> readBinding(partition, probe.toString()).startsWith("existing"));
+    source.stop();
+    recreateTenant(route);
+    kafka.commitOffset("idle", partition, new OffsetAndMetadata(0));
+
+    deliverRound(partition, route, 2);
+
+    checkRounds(route, 2);
+  }
+
+  @Test
   void resetAppliesTheRecordsThatWereBeyondTheReachOfTheToken() throws Exception {
     Route route = createStream("token");
     createStream("token-owner");
