@@ -206,8 +206,9 @@ final class PartitionBuffer {
   }
 
   /**
-   * Binds each of {@code streams} that {@link StreamBindings#needsBinding needs it}, without waiting for its first
-   * record, which a crash would leave with an unknown outcome. Flush the dead letters first.
+   * Binds each of {@code streams} that {@link StreamBindings#needsBinding needs it}, without
+   * waiting for its first record, which a crash would leave with an unknown outcome. Flush the dead
+   * letters first.
    */
   void bindNewStreams(Map<Route, StreamDefinition> streams) {
     updateBindings();

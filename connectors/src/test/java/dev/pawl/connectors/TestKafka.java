@@ -161,7 +161,8 @@ final class TestKafka implements AutoCloseable {
     Files.delete(directory.resolve("broker-1/.kafka_cleanshutdown"));
     Files.delete(directory.resolve("broker-1/recovery-point-offset-checkpoint"));
     for (Map.Entry<String, Long> entry : sizeBytesByTopic.entrySet()) {
-      try (var segment = FileChannel.open(getSegmentFile(entry.getKey()), StandardOpenOption.WRITE)) {
+      try (var segment =
+          FileChannel.open(getSegmentFile(entry.getKey()), StandardOpenOption.WRITE)) {
         segment.truncate(entry.getValue());
       }
     }
