@@ -51,7 +51,7 @@ final class RetentionMonitor {
             .toList();
     // Recovery deletes the newest segments if they have no commit.
     boolean isHistory = isSegment ? segments.size() > 1 : hasSuffix(path, CHUNK_SUFFIX);
-    if (!isHistory || !files.contains(path)) {
+    if (!isHistory || !files.contains(path) || (isSegment && followsLostCommits(path, files))) {
       return;
     }
     long sizeBytes =
@@ -73,6 +73,17 @@ final class RetentionMonitor {
             throw violation;
           });
     }
+  }
+
+  /**
+   * Returns whether recovery moves a segment to {@code damaged-N/}, newest first, since it follows
+   * one that has lost commits. Expiry would have removed that older segment before it.
+   */
+  private static boolean followsLostCommits(Path segment, List<Path> files) {
+    return files.stream()
+        .filter(file -> hasSuffix(file, SEGMENT_SUFFIX) && file.compareTo(segment) < 0)
+        .map(file -> Long.parseLong(getName(file).replace(SEGMENT_SUFFIX, "")))
+        .anyMatch(number -> files.contains(WAL_DIRECTORY.resolve(number + ".lost-commits")));
   }
 
   /** A late erasure makes the segments that hold its data expire as if they were older. */
