@@ -6,98 +6,102 @@ Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the a
 
 Pass 2, on the same day, had three of d56cad7b (5), and six of its fixes (6).
 
-Pass 3, on the same day, had three of 467ed3cd (8), and more of its fixes (9).
+Pass 3, on the same day, had three of 467ed3cd (8), and seven of its fixes (9).
 
 ## Cost in speed
 
-`pawl bench --workload fleet --keys 1000000 --rate 400000 --warm-up 15s --duration 15s`, in three alternating runs on an idle machine with 32 cores, shows none. No saturated load and no connector was measured.
+`pawl bench --workload fleet --keys 1000000 --rate 400000 --warm-up 15s --duration 15s`, in three alternating runs on an otherwise idle machine with 32 cores, shows none.
+In the second pair, one run of each commit missed the latency limit, with 8% and 25% steal time. No connector was measured.
 
 | Commit | Server µs per message | Acknowledgement p99, ms |
 |---|---|---|
 | b222fc28 | 11.32, 10.36, 11.35 | 34.6, 34.3, 34.8 |
 | 9390057e | 11.03, 10.06, 10.73 | 34.0, 34.4, 34.1 |
+| b222fc28, again | 11.79, 13.06, 16.39 | 35.2, 35.4, 61.2 |
+| c1137cca | 16.39, 12.21, 11.93 | 58.9, 38.3, 36.0 |
 
 ## Untried leads
 
-- **Core:** `OUT_OF_ORDER` from a deposed leader, and after an accepted loss; `Controller.canProgress`; `InstanceCache.evict`; `MembershipChange.canReplace`; a clone that reaches a restarted peer first; `EpochStarter` choosing a copy by version alone; `giveUpLostVoters` after 2 s of silence; naming the pipelines of core/03; large forward jumps of all clocks under load.
-- **Storage:** a change of leader while an empty or flagged replica catches up; a lost last acknowledgement of a snapshot; power loss during a move; votes of an emptied replica during moves or overrides (4 of 300 fuzzed seeds stalled); a `backdate-N` marker whose number is reused; a lost commit with the node's identity; a stack trace through `HistoryArchive.tryAddChunk` in `--backup` simulations.
-- **Memory and space:** the 16 MiB of forwarded frames per loop, which `HeapPlan` omits; queue reserves after repeated failovers; outputs of 32 MiB after faults; 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
-- **Versions:** the limits of 800 and 1,000 entries; a paged replay across a failover; a rollback between two layouts of one 0.1.0 binary; the engine of an idle instance's pending `on_upgrade`; generators that are seeded through WASI during the warm-up; `NOTE_LAYOUTS` with replay, rebuild and restore; `WakeupCursor` across a change of leader.
-- **Kafka and MQTT:** `restoreCheckpoint` after an expired group and a truncation; `--to-earliest` accepting another partition's expiry; SIGTERM before a sink's shutdown hook; unclean elections in the sink's topics; changed routing, or another Kafka cluster; real ACLs; the delivery limit in an expelled member; the bridge's spool after a tenant is recreated.
-- **Operator's tools:** S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; a keyed `resubmit-all` whose repeat hides failures; a forced abort with a change id from before an automatic stop; a catalog failover during b222fc28's restore.
-- **Examples:** a shuffled trip with a break of 44 minutes, and one whose odometer resets at stops, each missed an alert once.
-- **From the list of suspected bugs:** J20, J30, and [those of the engine](suspected-engine-bugs.md).
+- **History:** 4 of 40 rebuilds failed once after a cancelled drain and two replaced disks, before history9/01 and 02 were fixed; a source with damaged history or a full volume; a leader that needs an empty replica to commit; a flush of over 30 s before a snapshot; a copy from a source that has not yet backdated a late erasure.
+- **Core:** a clone that reaches a restarted peer first; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; a disk that is copied just after `node add`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
+- **Memory and space:** queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
+- **Versions:** the limits of 800 and 1,000 entries; the engine of an idle instance's pending `on_upgrade`; generators that are seeded through WASI during the warm-up; gaps in a source's mark (known/09).
+- **Kafka and MQTT:** a commit with `ANY_HISTORY_ID` before a crash and a restore; a reset with no copy of the checkpoint; a sink whose first transaction is lost; lost commit or abort markers; `transaction.version=1`; the exit status after SIGHUP; changed routing; real ACLs; the bridge's spool after a tenant is recreated.
+- **Clients:** a `pawl send` that is idle for over 12 minutes; Rust's `wasm32-wasip1`.
+- **Operator's tools:** S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; cluster-wide tokens in a restore after an accepted loss; an idle leader with an untrusted clock during a restore; the owner of the file that `node add` rewrites; `cluster status --pipelines` in a mixed cluster, which says "malformed frame".
 
 ## Bugs
 
-A test that is marked "(fails)" is an expected failure. "Partly fixed" means that another trigger of the bug remains.
+A test that is marked "(fails)" is an expected failure. "Partly fixed" means that another trigger of the bug remains, and "not reproduced" that a suspected bug did not show.
 
 | Id | State | Test |
 |---|---|---|
-| [admin6/03](bug-admin6-03.md) | open, not tried | `CommandsTest.revocationBeforeClusterVersion3IsRemembered` (fails) |
-| [admin6/04](bug-admin6-04.md) | partly fixed | `LaterVersionTest` |
+| [admin6/03](bug-admin6-03.md) | partly fixed | `CommandsTest.revocationBeforeClusterVersion3IsRemembered`, `CommandsTest.revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3` (fails) |
+| [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
+| [backup9/06](bug-backup9-06.md) | not reached | `CommandsTest.restoreByTheReleasedCommandOmitsATokenRevokedBeforeClusterVersion3` (fails) |
 | [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails) |
 | [C9](bug-C9.md) | no fix possible | `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition` (fails) |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
-| [clients5/05](bug-clients5-05.md) | partly fixed | `RecreatedStreamTest.appliedRecordThatANarrowerTokenReadsAgainHasAnUnknownOutcome` |
-| [clients5/09](bug-clients5-09.md) | open, not tried | None |
+| [clients5/03](bug-clients5-03.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
+| [clients5/05](bug-clients5-05.md) | tried and failed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` (fails) |
+| [clients5/09](bug-clients5-09.md) | tried and failed | `ResponseMemoryTest.tenantReadsAListWhileItsReplayRuns` (fails) |
+| [clients8/03](bug-clients8-03.md) | tried and failed | `VehicleDistanceTest.backlogAfterAShortStepIsInserted` (fails) |
+| [clients8/04](bug-clients8-04.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatMovesTheKeyAndRenamesTheOtherColumns`, `InputOptionsTest.refusesASecondHeaderThatHasOneKnownNameAndANumber` (fails) |
+| [clients9/02](bug-clients9-02.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowANumber`, `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowNoNumber` (fails) |
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
-| [core2/10](bug-core2-10.md) (D23) | partly fixed | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
+| [core2/10](bug-core2-10.md) (D23) | no fix possible | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
 | [core2/11](bug-core2-11.md) (D7) | tried and failed | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
-| [core/03](bug-core-03.md) | open, argued to have no fix | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails) |
+| [core8/07](bug-core8-07.md) | tried and failed | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages` (fails), `RolloutTest.timersOfOtherKeysAreOnTimeWhileAKeyIsRefused`, `RolloutTest.timersOfOtherKeysAreHeldAfterEachOutageWhileAKeyIsRefused` |
+| [core8/08](bug-core8-08.md) | tried and failed | `QuotaDeadlockTest.timerWaitsWhileDeadLettersRefuseItsKeyAndAForwardedMessageWaits` (fails), `QuotaDeadlockTest.timerFreesTheQuotaOfAForwardedMessageWhileDeadLettersAreFull` |
+| [core/03](bug-core-03.md) | tried and failed | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails), `ClusterCommandsTest.statusNamesThePipelinesAfterAnAcceptedLoss` |
 | [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
-| [D6](bug-D6.md) | partly fixed | `RunWriterTest.theIndexOfARunIsCountedUntilItsRelease`, `MemoryBoundsTest.theLargestTenantIsRefusedWhenDataThatCannotBeEvictedFillsTheHeap` |
+| [D6](bug-D6.md) | partly fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt` (fails) |
 | [D15](bug-D15.md) | partly fixed | `PipedOutputsTest.outputsThatStayInThePipeAreNotCommitted`, `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` (fails) |
 | [D16](bug-D15.md) | no fix possible | `HttpApiTest.aBatchThatIsRepeatedWithoutAnIdempotencyKeyAppliesOnce` (fails) |
-| [D18](suspected-engine-bugs.md) | not reached | None |
-| [D19](suspected-engine-bugs.md) | tried and failed | None |
-| [D23](bug-D23.md) | partly fixed | `PutTest.stateConditionKeepsAMessageThatArrivedSinceTheRead`, `LifecycleCommandsTest.putWithAStateHashKeepsALaterMessage` |
+| [D18](suspected-engine-bugs.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
+| [D19](suspected-engine-bugs.md) | tried and failed | `TenantIsolationTest.fullDeadLettersOfOneStreamRefuseNoMessageOfAnother` (fails) |
+| [D23](bug-D23.md) | partly fixed | `LifecycleCommandsTest.importOfAListingKeepsALaterMessage` (fails) |
 | [D24](bug-D24.md) | no fix possible | `WrongStateTest.stateThatRelease010ComputedEqualsItsReplay` (fails) |
 | [D26](bug-D26.md) | no fix possible | `LostFileTest.damageToACommitJustBeforeACrashIsReported` (fails) |
-| [engine6/01](bug-engine6-01.md) | open, not tried | `BackupRacesTest.restoreAcceptsATimeThatTheClusterHasReached` (fails) |
+| [engine9/04](bug-D18.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
-| [engine/14](bug-engine-14.md) | open, argued to have no fix | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
+| [engine/14](bug-engine-14.md) | no fix possible | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
+| [expelled-member](bug-expelled-member.md) | partly fixed | `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`, `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` (fails) |
+| [fatigue-edge](bug-fatigue-edge.md) | not reached | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt` (fails) |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
 | [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
-| [J14](suspected-engine-bugs.md) | not reached | None |
-| [J15](suspected-engine-bugs.md) | not reached | None |
-| [J16](suspected-engine-bugs.md) | not reached | None |
-| [J21](suspected-engine-bugs.md) | not reached | None |
-| [J23](suspected-engine-bugs.md) | not reached | None |
-| [J26](suspected-engine-bugs.md) | not reached | None |
-| [J29](suspected-operator-bugs.md) | partly fixed | `GuestRandomnessTest`, `ClientGroupTest` |
-| [kafka6/01](bug-kafka6-01.md) | open, not tried | None |
-| [kafka6/02](bug-kafka6-02.md) | open, not tried | None |
-| [kafka6/03](bug-kafka6-03.md) | open, not tried | None |
-| [kafka6/04](bug-kafka6-04.md) | open, not tried | None |
-| [kafka6/05](bug-kafka6-05.md) | open, not tried | None |
-| [kafka6/06](bug-kafka6-06.md) | open, not tried | None |
-| [kafka6/07](bug-kafka6-07.md) | open, not tried | None |
-| [kafka6/08](bug-kafka6-08.md) | open, not tried | None |
-| [kafka6/09](bug-kafka6-09.md) | open, not tried | None |
+| [J15](suspected-engine-bugs.md) | not reproduced | None |
+| [J16](suspected-engine-bugs.md) | tried and failed | `ExpiredVersionsTest.readAfterAForcedRollbackRepeatsNoConversion` (fails) |
+| [J20](suspected-replication-bugs.md) | not reproduced | None |
+| [J21](suspected-engine-bugs.md) | not reproduced | None |
+| [J23](suspected-engine-bugs.md) | not reproduced | None |
+| [J26](suspected-engine-bugs.md) | no fix possible | `SequencesTest.sequencesOfDeletedInstancesRefuseNoMessage` (fails) |
+| [J29](suspected-operator-bugs.md) | partly fixed | `GuestRandomnessTest.firstValueOfACallbackDoesNotRevealItsSecond` (fails) |
+| [J30](suspected-replication-bugs.md) | not reproduced | None |
+| [kafka4/02](bug-kafka4-02.md) (backlog-distance) | tried and failed | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` (fails) |
+| [kafka6/01](bug-kafka6-01.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
+| [kafka9/03](bug-kafka9-03.md) | partly fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `StreamBindingsTest.idleStreamIsBoundAfterAnUpgradeWithAnyNumberOfNames` (fails) |
 | [known/01](bug-known-01.md) | partly fixed | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWaitIfTheirOnlyWitnessHasLostItsDisk` (fails) |
 | [known/08](bug-known-08.md) | no fix possible | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
 | [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`, `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer` (fails) |
 | [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
-| [leads5/08](bug-leads5-08.md) | partly fixed | `CatalogServiceTest.restoreOfACommandWithoutRenewalsMayTakeMinutes` |
-| [leads5/09](bug-leads5-09.md) | partly fixed | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers` |
-| [leads/07](bug-leads-07.md) | partly fixed | `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `CommandsTest.resetKeepsTheFirstIdFromClusterVersion3`, `DeadLettersTest.messageDoesNotRunInANamesakeThatWasResetBeforeClusterVersion3` (fails) |
-| [loss6/01](bug-loss6-01.md) | not reached | None |
-| [loss6/02](bug-loss6-02.md) | not reached | None |
-| [loss6/03](bug-loss6-03.md) | not reached | None |
+| [leads5/09](bug-leads5-09.md) | partly fixed | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers`, `NodeAdditionTest.soleNodeGetsTheAddedNodeAsAPeer`, `OldDiskTest.diskFromBeforeTheClusterGrewWaitsWithNoConfiguredPeers` (fails) |
+| [leads/07](bug-leads-07.md) | partly fixed | `BackupRacesTest.restoredDeadLetterRunsAfterAResetButNotInAResetNamesake`, `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `DeadLettersTest.messageDoesNotRunInANamesakeThatWasResetBeforeClusterVersion3` (fails) |
+| [loss6/02](bug-loss6-02.md) | partly fixed | `DataLossTest.acceptedLossAppliesNoRemovalThatAnIsolatedLeaderReceived`, `DataLossTest.deposedCatalogLeaderDropsItsUncommittedRemoval`, `DataLossTest.crashedCatalogLeaderDropsItsUncommittedRemoval` (fails) |
+| [loss9/02](bug-loss9-02.md) | tried and failed | `AvailabilityTest.overrideEndsTheWaitForARunningNodeWithAnExpiredCertificate` (fails) |
+| [lost-stream](bug-lost-stream.md) | not reached | `LostStreamTest.recordsOfALostStreamAreAppliedAgainOrReported` (fails) |
 | [missed-thefts](bug-missed-thefts.md) | tried and failed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
 | [operator2/04](bug-operator2-04.md) | tried and failed | `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpoch` (fails) |
 | [operator2/09](bug-operator2-09.md) (D17) | partly fixed | `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`, `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails) |
-| [operator5/06](bug-operator5-06.md) | partly fixed | `BackupRacesTest.restoreKeepsATimeThatIsAheadUnlessOtherTenantsShareIt` |
+| [operator5/06](bug-operator5-06.md) | partly fixed | `BackupRacesTest.restoreKeepsTheTimeOfNodesThatReportNone` (fails) |
 | [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
-| [storage6/02](bug-storage6-02.md) | not reached | `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
-| [T5](bug-T5.md) | partly fixed | `SimulationTest` |
+| [storage6/02](bug-storage6-02.md) | partly fixed | `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog`, `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
 | [tools6/04](bug-tools6-04.md) | no fix possible | `InputOptionsTest.rowMayHaveColumnNamesBelowNumbers` (fails) |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
 | [W2](bug-D4.md) | no fix possible | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange` (fails) |
 | [W3](bug-D4.md) | no fix possible | `RestartLimitsTest.plainOverrideContinuesFromIntactDisks`, `RestartLimitsTest.plainOverrideDoesNotContinueFromARecentCopyOfADisk` (fails) |
-| [X6](bug-X6.md) | not reached | None |
+| [X6](bug-X6.md) | not reached | `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne` (fails) (no starvation in two runs; the latency is speed work) |
 | [admin3/01](bug-admin3-01.md) | fixed | `OutputConsumerTest.unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn` |
 | [admin3/02](bug-admin3-02.md) | fixed | `SendFilesTest.lineWithASequenceDoesNotOvertakeOneWithout` |
 | [admin3/03](bug-admin3-03.md) | fixed | `AdministrationApiTest.changeIdCreatesNoRemovedStreamAndRepeatsADeletionsResult` |
@@ -106,10 +110,16 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [admin3/06](bug-admin3-06.md) | fixed | `InputOptionsTest.valuesMayEqualColumnNames`, `InputOptionsTest.refusesASecondHeaderThatHasANumericName` |
 | [admin6/01](bug-admin6-01.md) | fixed | `BackupRacesTest.retentionKeepsTheBackupOfARestoreThatBeganAfterTheCut` |
 | [admin6/02](bug-admin6-02.md) | fixed | `BackupRacesTest.retentionPurgesOnlyHiddenObjectsThatNoKeptBackupNeeds` |
+| [admin6/04](bug-admin6-04.md) | fixed | `LaterVersionTest`, `ChangeIdVersionTest` |
 | [admin6/05](bug-admin6-05.md) | fixed | `EnforcementTest.reconnectingNodeNeverAcceptsARevokedToken` |
 | [admin6/06](bug-admin6-06.md) | fixed | `AdministrationApiTest.changeWithMoreStepsThanAPartitionRemembersRecordsItsCompletion` |
 | [admin6/07](bug-admin6-07.md) | fixed | `AdministrationApiTest.repeatedDeleteGetsItsFirstResult` |
-| [backlog-distance](bug-backlog-distance.md) | fixed | `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` |
+| [backdate-marker](bug-backdate-marker.md) | fixed | `SegmentExpiryTest.markerOfALostSegmentDoesNotBackdateItsReplacement` |
+| [backup9/01](bug-backup9-01.md) | fixed | `ActiveModuleTest.keyOutsideARestoredRolloutAdoptsThePreviousVersion`, `ActiveModuleTest.conversionDueToAKeptVersionWaitsIfTheNumberBeforeItIsLost` |
+| [backup9/02](bug-backup9-02.md) | fixed | `CommandsTest.removalOfANamesakeRevokesNoTokenOfAnEarlierTenant` |
+| [backup9/03](bug-backup9-03.md) | fixed | `CommandsTest.removedTenantsWithoutRevocationsDoNotEvictARevocation` |
+| [backup9/04](bug-backup9-04.md) | fixed | `BackupRacesTest.deadLetterDoesNotRunInANamesakeThatIsResetAfterARestore` |
+| [backup9/05](bug-backup9-05.md) | fixed | `CommandsTest.revocationsLackTheNameOfARemovedTenant` |
 | [C4](bug-C4.md) | fixed | `RepeatedRequestTest.requestThatIsHarmfulToRepeatIsRetriedOnlyIfItHadNoEffect` |
 | [C8](bug-C8.md) (D12) | fixed | `FileFaultMatrixTest` |
 | [C13](bug-C13.md) | fixed | `PutTest.startsALifetimeThatKeepsItsTimersAndFromWhichAReplayStarts` |
@@ -132,11 +142,18 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients2/16](bug-J17.md) (J17) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
 | [clients5/01](bug-clients5-01.md) | fixed | `SourceRecoveryTest.runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne` |
 | [clients5/02](bug-clients5-02.md) | fixed | `SourceRecoveryTest.runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne` |
-| [clients5/03](bug-clients5-03.md) | fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicUntilTheOffsetIsReset` |
 | [clients5/04](bug-clients5-04.md) | fixed | `SourceRecoveryTest.compressedOversizedRecordDoesNotStopTheSource` |
 | [clients5/06](bug-clients5-06.md) | fixed | `SourceRecoveryTest.recordsThatWaitForARemovedStreamSurviveACrash` |
 | [clients5/07](bug-clients5-07.md) | fixed | `SourceRecoveryTest.runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne` |
 | [clients5/08](bug-clients5-08.md) | fixed | `SourceRecoveryTest.sinkOfARestoredStreamNamesTheRemedy` |
+| [clients8/01](bug-clients8-01.md) | fixed | `SinkRecoveryTest.exitStatusAfterACommitDiffersFromThatOfAnUnhandledSigterm` |
+| [clients8/02](bug-clients8-02.md) | fixed | `DetectorExamplesTest.wrongTimesBeforeAShortBreakDoNotLengthenIt` |
+| [clients8/05](bug-clients8-05.md) | fixed | `ExamplesTest.test_largest_batch_fits_in_one_request` |
+| [clients8/06](bug-clients8-06.md) | fixed | `SinkRecoveryTest.outputsAreNotRepeatedAfterALostCursorHasReleasedSome` |
+| [clients8/07](bug-clients8-07.md) | fixed | `SendFilesTest.namesACompressedFileThatIsTruncated` |
+| [clients9/01](bug-clients9-01.md) | fixed | `InputOptionsTest.rowWithoutNumbersMayContainTheNameOfTheKey` |
+| [clients9/03](bug-clients9-03.md) | fixed | `SinkRecoveryTest.lossOfEveryCursorSinceTheFirstStartIsReported` |
+| [clients9/04](bug-clients9-04.md) | fixed | `VehicleDistanceTest.liveRowAfterOneWrongTimeAndPositionIsNoBacklog` |
 | [clients/01](bug-clients-01.md) | fixed | `TenantShareTest.aTenantGetsAShareOfTheMemoryForUnreadResponses` |
 | [clients/02](bug-clients-02.md) | fixed | `RoutingTest.callsDoNotTimeOutWhileShortRepliesQueueOnTheLink` |
 | [clients/03](bug-clients-03.md) | fixed | `CommandTargetTest.delayedRequestLeavesAReplacementUnchanged` |
@@ -186,12 +203,18 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core5/03](bug-core5-03.md) | fixed | `JumpFilteringClockTest.peerThatIsFarAheadConfirmsNoSmallerJump` |
 | [core5/04](bug-core5-04.md) | fixed | `TimeTest.newLeaderHoldsTimersForTheOutageOfAStream` |
 | [core5/05](bug-core5-05.md) | fixed | `HistoryCopyWaitTest.moveBesideADeadNodeKeepsTheFormerReplicaUntilTheCopyIsComplete` |
+| [core8/01](bug-core8-01.md) | fixed | `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs` |
+| [core8/03](bug-core8-03.md) | fixed | `TimeTest.runningFollowerHoldsTimersForAnOutageOfItsLeader`, `TimeTest.outageThatSpansAHandoverIsHeldForItsWholeDuration`, `TimeTest.runningFollowerDoesNotRepeatAFinishedHold` |
+| [core8/04](bug-core8-04.md) | fixed | `HistoryCopyTest.changeOfLeaderWhileAReplicaReceivesTheWholeLogLosesNoInput` |
+| [core8/05](bug-history-recopied.md) | fixed | `HistoryCopyWaitTest.followerThatMissedTenMegabytesCopiesOnlyThose` |
+| [core8/06](bug-core8-04.md) | fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers` |
 | [core/01](bug-core-01.md) | fixed | `LossDuringMoveTest.groupContinuesFromTheNewestLogAtEveryStep` |
 | [core/02](bug-core-02.md) | fixed | `LossDuringMoveTest.groupContinuesFromTheNewestLogAtEveryStep` |
 | [core/04](bug-core-04.md) | fixed | `VoterPlannerTest.majorityOfTheCatalogSurvivesEachZone` |
 | [core/05](bug-core-05.md) | fixed | `CatchUpLogTest.readsOfDurableEntriesDoNotEachWaitForACommit` |
 | [D12](bug-D12.md) | fixed | `DiskDamageTest.damagedLastCommitsLeaveOlderDataAndNeedAnIntactMajority`, `LostFileTest.damagedLastFrameOfACrashedNodeLeavesOlderDataAndMarksEveryLog` |
 | [delayed-rollback](bug-delayed-rollback.md) | fixed | `CommandsTest.delayedRollbackLeavesALaterDeployInForce` |
+| [deposed-out-of-order](bug-deposed-out-of-order.md) | fixed | `IntakeTest.deposedLeaderDoesNotReportAGapThatItsSuccessorMayHaveFilled` |
 | [engine3/01](bug-engine3-01.md) | fixed | `ForwardingTest.forwardedMessagesDrainWhileTheQueuesArePastEveryLimit` |
 | [engine3/02](bug-engine3-02.md) | fixed | `ForwardingTest.forwardedMessagesDrainWhileTheQueuesArePastEveryLimit` |
 | [engine3/03](bug-engine3-03.md) | fixed | `JumpFilteringClockTest.followsAJumpAtOnceOnlyIfItWasBehindAPeer`, `PeersTest.reportsTheTimeOfAFrameToTheClock` |
@@ -200,7 +223,12 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine3/06](bug-engine3-06.md) | fixed | `QuotaDeadlockTest.expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer` |
 | [engine3/07](bug-engine3-07.md) | fixed | `TimeTest.restoreHoldsNoTimerOfAnEarlierRestore` |
 | [engine3/08](bug-engine3-08.md) | fixed | `OutputsTest.outputsOfAnUnfinishedRestoreAreWithheldOnlyFromClusterVersion3` |
+| [engine6/01](bug-engine6-01.md) | fixed | `BackupRacesTest.restoreAcceptsATimeThatTheClusterHasReached`, `BackupRacesTest.restoreBesideOtherTenantsKeepsATimeThatIsSlightlyAhead` |
 | [engine6/02](bug-engine6-02.md) | fixed | `TenantIsolationTest.fullDeadLettersRefuseIntakeAndPauseTimersButAreNeverDropped` |
+| [engine9/01](bug-D18.md) | fixed | None; its cause was undone |
+| [engine9/02](bug-clients5-09.md) | fixed | None; its cause was undone |
+| [engine9/03](bug-D18.md) | fixed | None; its cause was undone |
+| [engine9/05](bug-D18.md) | fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn` |
 | [engine/01](bug-engine-01.md) | fixed | `ExpiredVersionsTest.rebuildRestoresAStateThatAnEarlierRebuildLeftEmpty`, `VersionPropertyTest.statesMatchAModelThatForgetsNothing` |
 | [engine/02](bug-engine-02.md) | fixed | `QuotaDeadlockTest.timersFreeTheQuotaThatFullOutboxesWaitFor`, `QuotaDeadlockTest.randomPipelineDrainsWithNoDiscardAndNoHigherQuota` |
 | [engine/03](bug-engine-03.md) | fixed | `ExpiredVersionsTest.droppedBinaryKeepsItsLayout`, `VersionRulesTest.thousandsOfDeploysKeepEveryLayoutInABoundedList` |
@@ -213,6 +241,10 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine/11](bug-engine-11.md) | fixed | `ForwardingTest.queuesStayWithinTheirMemoryWhileOtherMessagesApply` |
 | [engine/12](bug-engine-12.md) | fixed | `RolloutTest.putStateMustHaveTheLayoutOfItsKey`, `LifecycleCommandsTest.importRefusesStatesThatAreOlderThanAnUpgradeOrAReset` |
 | [engine/13](bug-engine-13.md) | fixed | `RebuildTest.trappedTimerRunsOnlyWhenItIsResubmitted`, `RebuildTest.firesAnEarlierTimerWithTheIdOfOneThatTrapped` |
+| [expired-group-truncation](bug-expired-group-truncation.md) | fixed | `UncleanElectionTest.truncationIsReportedAfterTheGroupHasExpired` |
+| [former-voter-wait](bug-former-voter-wait.md) | fixed | `HistoryCopyTest.moveDoesNotWaitForFormerVotersThatHaveRestarted` |
+| [history9/01](bug-history9-01.md) | fixed | `HistoryCopyTest.repairWaitsForTheSourceThatARebuiltReplicaWaitsFor` |
+| [history9/02](bug-history9-01.md) | fixed | `HistoryCopyTest.runningCopyAsksTheReplicaThatAMoveHasAdded` |
 | [history/01](bug-history-01.md) | fixed | `TimeTest.leaderThatCannotCommitIsInAnOutage` |
 | [history/02](bug-history-02.md) | fixed | `StalledLeaderTest.longStallFailsTheWaitingActionsAndTheLeaderResumesInItsTerm` |
 | [history/03](bug-history-03.md) | fixed | `StalledLeaderTest.longStallFailsTheWaitingActionsAndTheLeaderResumesInItsTerm` |
@@ -222,13 +254,23 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [history/08](bug-history-08.md) | fixed | `OldDiskTest.markRisesWhileOneReplicaCannotRecover` |
 | [J11](bug-J11.md) | fixed | `IntakeQueueTest.forwardedFramesOfACongestedPartitionAreBoundedAndLeaveRoomForOthers` |
 | [J12](bug-J12.md) | fixed | `AvailabilityTest.nodeBehindTheClusterEpochHandsOverItsLeaderships` |
+| [J14](suspected-engine-bugs.md) | fixed | `TenantExecutorTest.tenantKeepsItsUsedTimeBetweenTasks` |
 | [J17](bug-J17.md) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
 | [J19](bug-J19.md) | fixed | `PurgeTest.entriesOfACatchUpExpireByTheOriginalDeadlineIfManySegmentsPrecedeAPowerLoss` |
 | [J27](bug-J27.md) | fixed | `StallTest.leaderWithAWrongClockHandsOverToAVoterThatStalls` |
 | [J28](bug-J28.md) | fixed | `ReplicaHostTest.entryOfAnUnknownTypeIsNotSkipped`, `VersionsTest.malformedRecordIsNotReportedAsMalformedInput` |
 | [J34](bug-J34.md) | fixed | `InstanceCheckerTest.letsAnUnansweredResetKeepAnEmptyInstanceOnlyOnce`, `ArchitectureTest`, `VersionRetentionTest` |
 | [kafka4/01](bug-kafka4-01.md) | fixed | `DetectorExamplesTest.lateReportKeepsAShortDriveBetweenTwoStops` |
-| [kafka4/02](bug-kafka4-02.md) (backlog-distance) | fixed | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` |
+| [kafka6/02](bug-kafka6-02.md) | fixed | `SourceRecoveryTest.sourceThatHasDeliveredNothingReportsNoLoss` |
+| [kafka6/03](bug-kafka6-03.md) | fixed | `UnseenStreamTest.bindingInAnotherFormatIsAClearError` |
+| [kafka6/04](bug-kafka6-04.md) | fixed | `UnseenStreamTest.restoredStreamGetsTheRecordsThatASourceWithoutBindingsSentToIt` |
+| [kafka6/05](bug-kafka6-05.md) | fixed | `UnseenStreamTest.restoredStreamGetsNoRecordOfAPredecessorThatWasRestoredLater` |
+| [kafka6/06](bug-kafka6-06.md) | fixed | `UnseenStreamTest.recordThatASourceWithoutBindingsAppliedHasAnUnknownOutcome` |
+| [kafka6/07](bug-kafka6-07.md) | fixed | `UnseenStreamTest.resetAppliesTheRecordsThatWereBeyondTheReachOfTheToken` |
+| [kafka6/08](bug-kafka6-08.md) | fixed | `CompactedTopicTest.producerLeavesADeposedLeaderBeforeKafkasRequestTimeout` |
+| [kafka6/09](bug-kafka6-09.md) | fixed | `UnseenStreamTest.restoredStreamGetsTheDeadLettersFromAfterItsRemoval` |
+| [kafka9/01](bug-kafka9-01.md) | fixed | `LongRebalanceTest.memberDeliversNothingOnceARebalanceOutlastsItsSession` |
+| [kafka9/02](bug-kafka9-02.md) | fixed | `UnseenStreamTest.restoredStreamGetsTheFirstDeadLettersOfANewSource` |
 | [known/02](bug-known-02.md) | fixed | `CommandTargetTest.removalOfAStreamDiscardsItsForwardedMessagesOnlyIfConfirmed` |
 | [known/03](bug-known-03.md) | fixed | `TimeTest.restoreIsAnOutageOfItsStreams` |
 | [known/04](bug-known-04.md) | fixed | `UnavailableMarkTest.sourceSendsNothingUntilEveryPartitionHasShownItsMark` |
@@ -250,6 +292,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [leads5/05](bug-leads5-05.md) | fixed | `ClusterDirectoryTest.setAddressKeepsTheNodesWhoseFilesAreElsewhere` |
 | [leads5/06](bug-leads5-06.md) | fixed | `GuestRandomnessTest` |
 | [leads5/07](bug-leads5-07.md) | fixed | `ClientGroupTest.peerWithoutTheTokenNeitherJoinsNorEndsTheRun` |
+| [leads5/08](bug-leads5-08.md) | fixed | `CatalogServiceTest.restoreOfACommandWithoutRenewalsMayTakeMinutes`, `CatalogServiceTest.restoreOfACommandWithoutRenewalsMayTakeMinutesAfterAFailover` |
+| [leads8/cancelled-batch](bug-leads8-cancelled-batch.md) | fixed | `ProducerTest.batchWhoseFutureIsCancelledLeavesItsSourceForReuse` |
+| [leads8/set-address](bug-leads8-set-address.md) | fixed | `ClusterCommandsTest.copyAtTheAddressesOfRemovedNodesNeverReachesTheOriginal`, `ClusterCommandsTest.stoppedCopyAtTheAddressesOfRemovedNodesNeverReachesTheOriginal` |
 | [leads/01](bug-leads-01.md) | fixed | `SendFilesTest.sequencedRowIsHeldBackUntilItsLineEnds` |
 | [leads/02](bug-leads-02.md) | fixed | `BackupRacesTest.restoresStreamsWhoseVersionsExceedOneRequest` |
 | [leads/03](bug-leads-03.md) | fixed | `CommandsTest.collectorSumsEachTenantsModulesOnceAndLetsTenantsTakeTurns` |
@@ -268,6 +313,10 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [leads/17](bug-leads-17.md) | fixed | `CommandTargetTest.definiteErrorHadNoEffect` |
 | [leads/18](bug-leads-18.md) | fixed | `CommandTargetTest.definiteErrorHadNoEffect` |
 | [leads/19](bug-leads-19.md) | fixed | `BackupRacesTest.discardsAnUnfinishedRestoreThatExceedsOneChange` |
+| [loss6/01](bug-loss6-01.md) | fixed | `AvailabilityTest.twoNodesRestartInTurnBesideAnExpiredCertificate`, `RecoveryTest.leaderPollsAVoterThatARestartedReplicaCannotReach` |
+| [loss6/03](bug-loss6-03.md) | fixed | `BackupRacesTest.deployAfterARestoreDoesNotReuseTheNumberOfALostVersion`, `VersionsTest.backupSavesAnInstanceOfALostConfigurationChangeUnderARetainedVersion`, `VersionGapsTest` |
+| [loss9/01](bug-loss9-01.md) | fixed | `PlannedHandoverTest.stoppingLeaderPrefersABusyNodeToOneThatDeclinesLeadership` |
+| [loss9/03](bug-loss9-03.md) | fixed | `PlannedHandoverTest.stoppingLeaderRefusesATransferToANodeThatDeclinesLeadership` |
 | [manifest-copy](bug-manifest-copy.md) | fixed | `CrashConsistencyTest.survivesADamagedManifestAfterAPowerLossAtEachOperation` |
 | [memory3/01](bug-memory3-01.md) | fixed | `MemoryBoundsTest.forwardMarksTakeSpareMemoryAndNoRoomOfSources` |
 | [memory3/02](bug-memory3-02.md) | fixed | `ResponseMemoryTest.readsThatWaitForPartitionsLeaveRoomForAReadOfTheCatalog` |
@@ -289,6 +338,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator5/04](bug-operator5-04.md) | fixed | `ErasureTest.deliveryOfAStoredMessageRequestsAPurgeThatKeepsHistory` |
 | [operator5/05](bug-operator5-05.md) | fixed | `BackupRacesTest.fullBackupDeletesEarlierDataThatARunningBackupWouldShare`, `BackupRacesTest.fullBackupReportsThatALaterOneMayShareEarlierData` |
 | [operator5/07](bug-operator5-07.md) | fixed | `HistoryCopyWaitTest.statusIsHealthyOnlyOnceAReplacedDiskHasItsHistory` |
+| [operator8/01](bug-core8-01.md) | fixed | `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs` |
+| [operator8/02](bug-core8-01.md) | fixed | `HistoryCopyTest.isolatedReplicaContinuesItsCopyAfterTheOutage` |
+| [operator8/03](bug-operator8-03.md) | fixed | `BackupCommandsTest.restoresEverythingIntoOtherPartitionCountsTwice` |
 | [operator/01](bug-operator-01.md) | fixed | `ClusterCommandsTest.copyOnOtherPortsNeverReachesTheOriginal` |
 | [operator/02](bug-operator-02.md) | fixed | `BackupRacesTest.restoredTenantFollowsTheDefaultQuotas` |
 | [operator/03](bug-operator-03.md) | fixed | `BackupRacesTest.tenantWhoseRestoreEndsAfterTheCutIsBackedUpWhole` |
@@ -298,14 +350,19 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator/07](bug-operator-07.md) | fixed | `SendFilesTest.resumesWhereOnePartitionIsFarAheadOfAnother` |
 | [operator/08](bug-operator-08.md) | fixed | `BackupRacesTest.sharesNoDamagedObjectWithTheBackupBefore` |
 | [operator/09](bug-operator-09.md) | fixed | `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut` |
+| [outgoing-replica-status](bug-outgoing-replica-status.md) | fixed | `HistoryCopyWaitTest.statusCountsARecoveringReplicaThatAMoveReplaces` |
 | [quarantine-space](bug-quarantine-space.md) | fixed | `LostFileTest.quarantineOnAFullVolumeWaitsForSpace` |
 | [regexp-captures](bug-sandbox-04.md) | fixed | `ScriptConformanceTest.generatedExpressionsMatchNode` |
+| [replay-timeouts](bug-replay-timeouts.md) | fixed | Seed 3001193 |
 | [replication3/01](bug-replication3-01.md) | fixed | `HistoryCopyTest.moveCopiesInputsThatTheLeadersUntrimmedLogLacks` |
 | [replication3/02](bug-replication3-02.md) | fixed | `AvailabilityTest.catalogOfSixNodesSurvivesARestartImmediatelyAfterTwoPlannedStops` |
 | [replication3/03](bug-replication3-03.md) | fixed | `DataLossTest.secondNodeRepairsMorePartitionsThanItsMoveLimit` |
 | [replication3/04](bug-replication3-04.md) | fixed | `AvailabilityTest.sixVotersOfAMixedClusterDemoteAStoppingNodeBeforeItExits` |
 | [replication3/05](bug-replication3-05.md) | fixed | `HistoryCopyTest.rebuiltReplicaOfAnIdleGroupCopiesItsHistory` |
 | [replication3/07](bug-replication3-07.md) | fixed | `SegmentExpiryTest.historyThatIsCopiedWhileTheClockIsAheadExpiresOnTime` |
+| [restore-admission](bug-restore-admission.md) | fixed | `RestoreAdmissionTest.workIsLinearInTheNumberOfVersions` |
+| [resubmit-all-repeat](bug-resubmit-all-repeat.md) | fixed | `AdministrationApiTest.repeatOfAResubmissionWithFailuresReportsNoSuccess` |
+| [rollback-layouts](bug-rollback-layouts.md) | fixed | `VersionRulesTest.rollbackReturnsToAnotherLayoutOfTheCurrentBinary` |
 | [sandbox/01](bug-sandbox-01.md) | fixed | `ModuleLoadingTest.aTenantDoesNotWaitForAllModulesOfAnotherAfterARestart` |
 | [sandbox/02](bug-sandbox-02.md) | fixed | `TenantShareTest.aTenantGetsAShareOfTheMemoryForUnreadResponses` |
 | [sandbox/03](bug-sandbox-03.md) | fixed | `ReplayTest.tenantsConcurrentReadsOfHistoryStayWithinItsShareOfMemory` |
@@ -350,6 +407,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [T2](bug-T2.md) | fixed | None |
 | [T3](bug-T3.md) | fixed | `SimulationTest.keepsEveryInvariantAcrossAcceptedLosses` |
 | [T4](bug-T4.md) | fixed | `SimulationTest.keepsEveryInvariantInAPipeline` |
+| [T5](bug-T5.md) | fixed | `SimulationTest` |
 | [T6](bug-T6.md) | fixed | `SimulationTest` |
 | [T7](bug-T7.md) | fixed | `SimulationTest` |
 | [T8](bug-T8.md) | fixed | `SimulationTest` |
