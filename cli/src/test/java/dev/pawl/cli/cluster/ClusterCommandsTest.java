@@ -9,6 +9,7 @@ import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.local.Ports;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -284,6 +285,21 @@ class ClusterCommandsTest {
     assertThat(runPawl("cluster down --data-dir DIR")).contains("Stopped 3 nodes");
     runPawl("cluster up --data-dir DIR --nodes 4");
     assertThat(getNodeFields("id")).containsExactly("1", "3", "4", "5");
+  }
+
+  /** A copy at that address has the same cluster id, and would take these clients' messages. */
+  @Test
+  @ExpectedFailure(value = "clients9/05", message = "addresses in client.properties")
+  void credentialsDropTheAddressOfARemovedNode() throws IOException {
+    int port = Ports.findFreeRange(4);
+    runPawl("cluster up --data-dir DIR --nodes 4 --partitions 2 --base-port " + port + SMALL_NODES);
+
+    runPawl("node remove 4 --data-dir DIR");
+
+    assertThat(new ClusterDirectory(directory).readCredentials().addresses())
+        .map(Object::toString)
+        .as("addresses in client.properties")
+        .doesNotContain("127.0.0.1:" + (port + 3));
   }
 
   @Test
