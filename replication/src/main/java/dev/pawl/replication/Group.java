@@ -188,7 +188,9 @@ final class Group {
       case FetchRequest request -> fetchService.onRequest(envelope, request);
       case Message.HistoryRequest request ->
           fetchService.onHistoryRequest(
-              envelope, request, historyCopy.isBehind(request.successor().index()));
+              envelope,
+              request,
+              historyCopy.isBehind(request.successor().index(), envelope.senderId()));
       case Message.HistoryResponse response ->
           historyCopy.onResponse(envelope.senderId(), response);
       case VoteRequest request -> election.onVoteRequest(envelope, request);

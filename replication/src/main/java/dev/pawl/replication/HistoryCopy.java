@@ -47,16 +47,20 @@ final class HistoryCopy {
   }
 
   /**
-   * Returns whether this replica may still get the entries before {@code index}. A copy waits only
-   * for one that is at a later entry or waits for a silent node, so no two wait for each other.
+   * Returns whether this replica may still get the entries before {@code index}. Two copies at one
+   * entry must not wait for each other, so there this one is behind only if it waits for a silent
+   * node, or if the requester is a new replica, for which no copy waits.
    */
-  boolean isBehind(long index) {
-    boolean awaitsSilentSource = isSuspended && sources != null && sources.hasSilentSource();
+  boolean isBehind(long index, int requesterId) {
+    List<Integer> settledIds = group.demotionRules.getSettledVoters();
+    boolean isBehindAtSuccessor =
+        (isSuspended && sources != null && sources.hasSilentSource())
+            || (settledIds.contains(group.host.nodeId) && !settledIds.contains(requesterId));
     return index > group.log.getCommitIndex()
         || (isPending()
             && (successor == null
                 || index < successor.index()
-                || (index == successor.index() && awaitsSilentSource)));
+                || (index == successor.index() && isBehindAtSuccessor)));
   }
 
   private boolean hasCommittedEntry() {

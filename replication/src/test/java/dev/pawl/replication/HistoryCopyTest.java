@@ -262,8 +262,10 @@ class HistoryCopyTest {
     assertThat(rebuilt.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
   }
 
-  @Test
-  void repairWaitsForTheSourceThatARebuiltReplicaWaitsFor() {
+  /** Beside an isolated source, the rebuilt replica's copy is still running, and not suspended. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairWaitsForTheSourceThatARebuiltReplicaWaitsFor(boolean isIsolated) {
     TestCluster cluster = createCluster();
     cluster.commitCommands(500);
     cluster.runFor(300);
@@ -274,7 +276,11 @@ class HistoryCopyTest {
     TestNode added = cluster.getNode(4);
     rebuilt.loseDisk(GROUP);
     cluster.runFor(10_000);
-    source.kill();
+    if (isIsolated) {
+      cluster.network.isolate(source);
+    } else {
+      source.kill();
+    }
     rebuilt.getHost().setHistoryCopyEnabled(true);
     cluster.runFor(10_000);
 
@@ -282,7 +288,8 @@ class HistoryCopyTest {
     cluster.startMove(voters, 1);
     voters.forEach(voter -> voter.getHost().setSettledVoters(GROUP, List.of(1, 2, 3)));
     cluster.runFor(20_000);
-    source.start();
+    cluster.network.heal();
+    source.restart();
 
     cluster.waitUntil("the history is copied", () -> !added.getStatus(GROUP).isCopyingHistory());
     assertThat(added.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
