@@ -11,6 +11,7 @@ Pass 3, on the same day, had three of 467ed3cd (8), and seven of its fixes (9).
 ## Cost in speed
 
 `pawl bench --workload fleet --keys 1000000 --rate 400000 --warm-up 15s --duration 15s`, in three alternating runs on an otherwise idle machine with 32 cores, shows none.
+`zipf` costs 9 to 15% more CPU at 3 million messages/s, and no longer sustains 4.5 million; [Performance](../docs/performance.md) has those runs, of db2b53aa and 1f1aab63. The cause is not traced.
 In the second pair, one run of each commit missed the latency limit, with 8% and 25% steal time. No connector was measured.
 
 | Commit | Server µs per message | Acknowledgement p99, ms |
@@ -24,6 +25,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 
 - **History:** 4 of 40 rebuilds failed once after a cancelled drain and two replaced disks, before history9/01 and 02 were fixed; a source with damaged history or a full volume; a leader that needs an empty replica to commit; a flush of over 30 s before a snapshot; a copy from a source that has not yet backdated a late erasure.
 - **Core:** a clone that reaches a restarted peer first; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; a disk that is copied just after `node add`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
+- **Timers:** an outage note that an older release never closes, or that a full restart loses; reads while that note waits for a full volume.
 - **Memory and space:** queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
 - **Versions:** the limits of 800 and 1,000 entries; the engine of an idle instance's pending `on_upgrade`; generators that are seeded through WASI during the warm-up; gaps in a source's mark (known/09).
 - **Kafka and MQTT:** a commit with `ANY_HISTORY_ID` before a crash and a restore; a reset with no copy of the checkpoint; a sink whose first transaction is lost; lost commit or abort markers; `transaction.version=1`; the exit status after SIGHUP; changed routing; real ACLs; the bridge's spool after a tenant is recreated.
