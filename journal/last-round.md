@@ -24,6 +24,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 ## Untried leads
 
 - **History:** 4 of 40 rebuilds failed once after a cancelled drain and two replaced disks, before history9/01 and 02 were fixed; a source with damaged history or a full volume; a leader that needs an empty replica to commit; a flush of over 30 s before a snapshot; a copy from a source that has not yet backdated a late erasure.
+- **Simulator:** `--data-loss --seed 3070139` fails at db2b53aa, because a change gets `CHANGE_EXPIRED` after an accepted loss. By reading, `CopyAdoption` intends that refusal and `UnreliableCalls.checkExpiry` does not allow for it.
 - **Core:** a clone that reaches a restarted peer first; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; a disk that is copied just after `node add`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
 - **Timers:** an outage note that an older release never closes, or that a full restart loses; reads while that note waits for a full volume.
 - **Memory and space:** queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
@@ -50,6 +51,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients8/03](bug-clients8-03.md) | tried and failed | `VehicleDistanceTest.backlogAfterAShortStepIsInserted` (fails) |
 | [clients8/04](bug-clients8-04.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatMovesTheKeyAndRenamesTheOtherColumns`, `InputOptionsTest.refusesASecondHeaderThatHasOneKnownNameAndANumber` (fails) |
 | [clients9/02](bug-clients9-02.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowANumber`, `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowNoNumber` (fails) |
+| [clients9/05](bug-clients9-05.md) | not reached | `ClusterCommandsTest.credentialsDropTheAddressOfARemovedNode` (fails) |
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | no fix possible | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
 | [core2/11](bug-core2-11.md) (D7) | tried and failed | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
@@ -88,6 +90,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [known/08](bug-known-08.md) | no fix possible | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
 | [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`, `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer` (fails) |
 | [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
+| [late9/01](bug-late9-01.md) | not reached | `TimeTest.idleTimeBeforeAnUntrustedClockIsNoOutage` (fails) |
 | [leads5/09](bug-leads5-09.md) | partly fixed | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers`, `NodeAdditionTest.soleNodeGetsTheAddedNodeAsAPeer`, `OldDiskTest.diskFromBeforeTheClusterGrewWaitsWithNoConfiguredPeers` (fails) |
 | [leads/07](bug-leads-07.md) | partly fixed | `BackupRacesTest.restoredDeadLetterRunsAfterAResetButNotInAResetNamesake`, `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `DeadLettersTest.messageDoesNotRunInANamesakeThatWasResetBeforeClusterVersion3` (fails) |
 | [loss6/02](bug-loss6-02.md) | partly fixed | `DataLossTest.acceptedLossAppliesNoRemovalThatAnIsolatedLeaderReceived`, `DataLossTest.deposedCatalogLeaderDropsItsUncommittedRemoval`, `DataLossTest.crashedCatalogLeaderDropsItsUncommittedRemoval` (fails) |
@@ -286,6 +289,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [known/15](bug-known-15.md) | fixed | `LostFileTest.keepsItsGroupsAfterOneFlippedBitInTheManifest` |
 | [known/16](bug-known-16.md) | fixed | `PeerLinkTest.cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere` |
 | [known/17](bug-known-17.md) | fixed | `ModuleLoadingTest.aRepeatedDeployNeedsNoRoomInThePool` |
+| [late9/02](bug-history9-01.md) | fixed | `HistoryCopyTest.repairWaitsForTheSourceThatARebuiltReplicaWaitsFor` |
 | [lead5/01](bug-lead5-01.md) | fixed | `DataLossTest.spareNodesReplaceTheLostVotersAtOnce` |
 | [leads5/01](bug-leads5-01.md) | fixed | `OutputConsumerTest.refusesACursorThatStandsForTheCommitsOfADeletedSubscription` |
 | [leads5/02](bug-leads5-02.md) | fixed | `BackupRacesTest.refusedRestoreDiscardsNoRunningOne` |

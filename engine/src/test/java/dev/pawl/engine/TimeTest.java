@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,22 @@ class TimeTest {
     fixture.replica.hasCapacity = true;
 
     assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @Test
+  @ExpectedFailure(value = "late9/01", message = "outputs after a short outage")
+  void idleTimeBeforeAnUntrustedClockIsNoOutage() {
+    fixture.send(1, "k", "timer 1 13500");
+    fixture.startFollower();
+    fixture.runFor(12_000);
+    fixture.replica.clockCheck = () -> false;
+    fixture.runFor(1_000);
+    fixture.replica.clockCheck = () -> true;
+
+    fixture.promoteFollower();
+
+    fixture.runFor(3_000);
+    assertThat(fixture.readOutputs()).as("outputs after a short outage").containsExactly("timer1");
   }
 
   @Test

@@ -1,0 +1,7 @@
+# late9/01: idle time counts as an outage after a clock steps back
+
+- **Found by:** An independent, model-run test of the fixes to timers.
+- **How it showed:** The clock of a leader that had been idle for 12 s stepped back. After an outage of 2.5 s, its successor held timers for 10 s. It is a regression of [core8/03's fix](bug-core8-03.md), which stays because early timers raise false alerts.
+- **Cause:** With an untrusted clock, the outage's note has the previous entry's time, and `OutageNotes` counts the outage from there.
+- **State:** Open; no fix was tried.
+- **Test:** `TimeTest.idleTimeBeforeAnUntrustedClockIsNoOutage`, expected to fail.
