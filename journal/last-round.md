@@ -44,6 +44,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [backup9/06](bug-backup9-06.md) | not reached | `CommandsTest.restoreByTheReleasedCommandOmitsATokenRevokedBeforeClusterVersion3` (fails) |
 | [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails) |
 | [C9](bug-C9.md) | no fix possible | `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition` (fails) |
+| [catalog-loss-unreported](bug-catalog-loss-unreported.md) | not reached | `SimulationTest.lossOfBothCatalogVotersAfterAMoveIsReported` (fails) |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
 | [clients5/03](bug-clients5-03.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
 | [clients5/05](bug-clients5-05.md) | tried and failed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` (fails) |
