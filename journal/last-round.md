@@ -24,7 +24,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 ## Untried leads
 
 - **History:** 4 of 40 rebuilds failed once after a cancelled drain and two replaced disks, before history9/01 and 02 were fixed; a source with damaged history or a full volume; a leader that needs an empty replica to commit; a flush of over 30 s before a snapshot; a copy from a source that has not yet backdated a late erasure.
-- **Simulator:** `--data-loss --seed 3070139` fails at db2b53aa, because a change gets `CHANGE_EXPIRED` after an accepted loss. By reading, `CopyAdoption` intends that refusal and `UnreliableCalls.checkExpiry` does not allow for it.
+- **Simulator:** `--data-loss` seeds 3070139 and 3090223 fail at db2b53aa, because a change gets `CHANGE_EXPIRED` after an accepted loss. By reading, `CopyAdoption` intends that refusal and `UnreliableCalls.checkExpiry` does not allow for it.
 - **Core:** a clone that reaches a restarted peer first; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; a disk that is copied just after `node add`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
 - **Timers:** an outage note that an older release never closes, or that a full restart loses; reads while that note waits for a full volume.
 - **Memory and space:** queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
@@ -41,6 +41,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 |---|---|---|
 | [admin6/03](bug-admin6-03.md) | partly fixed | `CommandsTest.revocationBeforeClusterVersion3IsRemembered`, `CommandsTest.revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3` (fails) |
 | [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
+| [backlog-over-quota](bug-backlog-over-quota.md) | not reached | `SimulationTest.backlogStaysWithinTwiceItsQuotaUnderFaults` (fails) |
 | [backup9/06](bug-backup9-06.md) | not reached | `CommandsTest.restoreByTheReleasedCommandOmitsATokenRevokedBeforeClusterVersion3` (fails) |
 | [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails) |
 | [C9](bug-C9.md) | no fix possible | `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition` (fails) |
