@@ -4,8 +4,10 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,17 @@ import org.junit.jupiter.api.Test;
 class LongRebalanceTest extends ConnectorTestBase {
   /** Commits are at least 1 s apart, so this many span over {@code session.timeout.ms}. */
   private static final int SESSION_COMMIT_COUNT = 8;
+
+  /** A group member has no reset policy, so a poll with no position would throw. */
+  private record SeekToEnd(Consumer<?, ?> consumer) implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      consumer.seekToEnd(partitions);
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
+  }
 
   @Test
   void memberDeliversNothingOnceARebalanceOutlastsItsSession() throws Exception {
@@ -22,7 +35,7 @@ class LongRebalanceTest extends ConnectorTestBase {
     startNamedSource("rebalance", "rebalance", BY_PREFIX, 1);
     waitForCommitAtEnd("rebalance", partition);
     try (Consumer<byte[], byte[]> blocker = kafka.getClients().createGroupMember("rebalance")) {
-      blocker.subscribe(List.of("dead-letters"));
+      blocker.subscribe(List.of("dead-letters"), new SeekToEnd(blocker));
       waitUntil(
           "the blocker has joined",
           () -> blocker.poll(POLL_TIMEOUT).isEmpty() && !blocker.assignment().isEmpty());
