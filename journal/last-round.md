@@ -1,12 +1,14 @@
 # The last round
 
-Passes so far: **3** of 4.
+Passes so far: **4** of 4.
 
 Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the areas that end in 2), and ten of the fixes (those that end in 3 or 4).
 
 Pass 2, on the same day, had three of d56cad7b (5), and six of its fixes (6).
 
-Pass 3, on the same day, had three of 467ed3cd (8), and seven of its fixes (9).
+Pass 3, on the same day, had three of 467ed3cd (8), and seven of its fixes (9). CI refused it ([port-collision](bug-port-collision.md)), so it lands with pass 4.
+
+Pass 4, on 2027-01-09 and 10, had three of a93e50a8 (10).
 
 ## Cost in speed
 

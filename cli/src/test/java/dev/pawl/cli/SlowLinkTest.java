@@ -15,7 +15,7 @@ import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.NodeServer;
 import dev.pawl.server.SystemClock;
 import dev.pawl.server.config.NodeConfig;
-import java.net.ServerSocket;
+import dev.pawl.server.local.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,10 +102,7 @@ class SlowLinkTest {
 
   @BeforeEach
   void startNode() throws Exception {
-    int nodePort;
-    try (ServerSocket free = new ServerSocket(0)) {
-      nodePort = free.getLocalPort();
-    }
+    int nodePort = Ports.findFreeRange(1);
     link = new SlowLink(nodePort);
     String address = "127.0.0.1:" + link.getPort();
     String properties =

@@ -43,11 +43,10 @@ final class LocalConfiguration {
       return;
     }
     int firstNodeId = directory.getNextNodeId();
+    boolean hasBasePort = spec.basePort() != LocalClusterSpec.ANY_PORT;
     int firstPort =
-        spec.basePort() == LocalClusterSpec.ANY_PORT
-            ? Ports.findFreeRange(newCount)
-            : spec.basePort() + firstNodeId - 1;
-    int firstHttpPort = findHttpPorts(firstPort, newCount);
+        hasBasePort ? spec.basePort() + firstNodeId - 1 : Ports.findFreeRange(2 * newCount);
+    int firstHttpPort = hasBasePort ? findHttpPorts(firstPort, newCount) : firstPort + newCount;
     List<NewNode> nodes = new ArrayList<>();
     for (int index = 0; index < newCount; index++) {
       Address address = new Address(Ports.LOOPBACK_HOST, firstPort + index);
