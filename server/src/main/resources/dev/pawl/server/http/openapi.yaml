@@ -118,6 +118,7 @@ paths:
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/subscriptions/{subscription}/cursor:
     parameters:
@@ -172,6 +173,7 @@ paths:
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/subscriptions/{subscription}/cursor:
     parameters:
@@ -298,6 +300,7 @@ paths:
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/logs:
     parameters:
@@ -337,7 +340,7 @@ paths:
   /v1/change-ids:
     post:
       operationId: createChangeId
-      summary: Creates an id under which a removal, a change of versions or the creation of a token applies at most once.
+      summary: Creates an id under which a removal, a change of versions or the creation of a token applies at most once. It needs cluster version 3.
       responses:
         "200":
           description: Success
@@ -456,7 +459,7 @@ paths:
       x-commands: [module deploy]
       summary: Deploys a new version of a module, and creates its stream if needed. Without reset_state, the current binary changes nothing.
       parameters:
-        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result. With it, the module must exist." }
         - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
         - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 100 }, description: "Below 100, starts a rollout to this share of the keys." }
         - { name: warm_up, in: query, schema: { type: string }, description: "The payload of a message that runs before the module's image is taken, with no effect." }
@@ -585,7 +588,7 @@ paths:
     get:
       operationId: listVersions
       x-commands: [module versions]
-      summary: Lists a module's versions since its last reset.
+      summary: Lists a module's versions since its last reset. A dropped one can stand for the following ones too.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/VersionList" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -686,10 +689,11 @@ paths:
       operationId: resubmitAllDeadLetters
       summary: Resubmits all dead letters that the stream has now, and goes on after failures.
       parameters:
-        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed with no failure, and CHANGE_EXPIRED otherwise." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RemovalCounts" } } } }
         "204": { description: An earlier request with this Idempotency-Key has completed }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/dead-letters/discard-all:
     parameters:
@@ -699,10 +703,11 @@ paths:
       operationId: discardAllDeadLetters
       summary: Deletes all dead letters that the stream has now, and goes on after failures.
       parameters:
-        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed with no failure, and CHANGE_EXPIRED otherwise." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RemovalCounts" } } } }
         "204": { description: An earlier request with this Idempotency-Key has completed }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/usage:
     parameters:
@@ -887,7 +892,8 @@ components:
     UnknownOutcome:
       description: >-
         The change may take effect, and a repeat could do harm, so check its result first. A request that is safe to repeat gets status 504
-        instead: a reset or delete with if_generation, a deploy without reset_state, and a rollback with version.
+        instead: one with an Idempotency-Key or a change_id, a put, reset or delete with if_generation, a deploy without reset_state, and a
+        rollback with version.
       content:
         application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
   schemas:
@@ -1017,7 +1023,7 @@ components:
         deployed_at_millis: { type: integer, format: int64 }
         layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
         rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
-        config_bytes: { type: integer, format: int64 }
+        config_bytes: { type: [integer, "null"], format: int64, description: "Null for a version that has been dropped or has expired." }
         rollout: { $ref: "#/components/schemas/Rollout" }
     Rollout:
       type: [object, "null"]
