@@ -1,6 +1,6 @@
 # expelled-member: an expelled source filled a recreated stream
 
-- **Found by:** A model-run reproduction of a tester's lead, on two brokers and two sources.
+- **Found by:** A model-run reproduction of a suspected bug, on two brokers and two sources.
 - **How it showed:** One source was cut off from the group's coordinator. The other took its partition and applied 100 records, and the stream was recreated. The first source then applied those 100 to the new stream.
 - **Cause:** After each commit's timeout it delivered for another second, and bound the new stream at its own outdated progress.
 - **Fix:** From a commit that times out or is refused, other than for a rebalance, a source delivers nothing until one succeeds.

@@ -67,7 +67,7 @@ Every term of the catalog now skips 1,024 ids. Dropping everything after the lea
 In 2 of the next 5,000 seeds, the printed command had no effect. The only voter with data had a superseded membership, and so never campaigned, and a learner campaigned only to overrule another candidate or if every voter was empty.
 A learner now campaigns once an accepted loss has produced no leader for two election timeouts.
 
-A review found three more faults that the simulations had not reached.
+A model-run review found three more faults that the simulations had not reached.
 
 - **Divergence was judged by index.** A crashed leader's unreplicated entries can reach past the index that a returning node had committed. The leader then stopped its own node, although the override had given that entry up. It now compares the term first.
 - **`damaged-N/` was deleted on a node that was down during the override**, since only running nodes stored it. Before it deletes that directory, a node now asks the catalog's voters which nodes were given up.

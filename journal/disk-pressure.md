@@ -13,7 +13,7 @@ A group without a quorum cannot flush, and one 10-byte entry kept 60 MiB.
 Copies widen the window by twice their size. Otherwise stalled groups that together exceed the log would copy each other forward without end.
 In `RelocationTest`, 6 MB of writes leave a log with a 512 KiB budget under 1 MiB. A group that no loop has opened is not copied.
 
-A review found that a read in flight across a relocation, and the reclaim of its segment, returned no entry, which stopped the node. A read that finds nothing is now repeated if
+A model-run review found that a read in flight across a relocation, and the reclaim of its segment, returned no entry, which stopped the node. A read that finds nothing is now repeated if
 its entry's ordinal has changed.
 
 ## A full volume stopped the cluster

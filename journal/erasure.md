@@ -45,5 +45,5 @@ We removed six of the rules in turn. `PurgeTest` caught four. It missed the spar
 ## What went wrong
 
 - A refused `instance reset` stored its error, with the key's text, among the partition's last 1,024 results. Such errors no longer name the key.
-- A review found that delivery skipped a message for an erasure that had not committed. If that leader was deposed, the key stayed, but its message counted as a duplicate. The simulator's erasures always succeed in the end, so it could not see this.
+- A model-run review found that delivery skipped a message for an erasure that had not committed. If that leader was deposed, the key stayed, but its message counted as a duplicate. The simulator's erasures always succeed in the end, so it could not see this.
 - The backdating is not part of the manifest. A power loss between a late flush and the next half second, or a volume with no room for a segment, can leave that node with a deadline that counts from its catch-up.

@@ -60,7 +60,7 @@ Each row is one changed line, and `pawl verify simulate --pipeline --seed 1 --se
 ## What went wrong
 
 - The first pipeline workload passed with no detection of cycles at all. Its messages shrank at each hop, so no outbox ever passed the point at which clients stop. They are now padded from the second hop on.
-- A review found three missing bounds. Marks outlived their sending stream and had no limit, so one tenant could fill every heap. Outboxes had a limit per stream and none per tenant. Bytes in flight were bounded per pair of
+- A model-run review found three missing bounds. Marks outlived their sending stream and had no limit, so one tenant could fill every heap. Outboxes had a limit per stream and none per tenant. Bytes in flight were bounded per pair of
   partitions, whose sum could overflow a peer's connection after a failover. The design's rule that these marks count toward no quota is therefore given up.
 - A new stream is not in force on every node when its deploy returns, so a `send` to it could trap. Such a message is now discarded and run again, for up to 0.5 s after its arrival. A node that lags longer,
   or a timer, still produces a dead letter, which can be resubmitted.

@@ -12,7 +12,7 @@ Analysts should deploy a `.js` file with no toolchain, and 3,000 scripts must no
 | The state's form | JSON, which `instance get`, `put` and a later engine can read | QuickJS's binary form, which is cheaper but tied to its version |
 | Allocation | Free lists that are emptied before the image is taken, and no cycle collection | |
 
-JSON turns a `Map`, a typed array or a forgotten `await` into `{}`. The first version threw only for `Map` and `Set`; review found the others, and a second look found iterators and generators.
+JSON turns a `Map`, a typed array or a forgotten `await` into `{}`. The first version threw only for `Map` and `Set`; a model-run review found the others, and a second look found iterators and generators.
 
 ## Cost
 

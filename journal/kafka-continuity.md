@@ -78,7 +78,7 @@ These runs took 4 to 7 minutes each, on a shared 32-core machine, as the code wa
 Seed 5 failed because of a wrong assumption of mine: that a stale replica's log is a prefix of what the source has read. The stale broker had
 been the leader, and had offsets 2511 to 2519 that it never replicated. The source stopped with "records before offset 2520 may be unread; reset
 to at most 2520". The run's operator reset the offset to 2520, which skips them. The first response, in the last two rows, was to let the operator
-reset 200 offsets lower. A review rejected that: the number came from knowing the workload, and a real operator had only an upper bound.
+reset 200 offsets lower. A model-run review rejected that: the number came from knowing the workload, and a real operator had only an upper bound.
 
 ## A lost leader epoch
 

@@ -40,6 +40,6 @@ In the third run the machine's CPUs waited 19 s for their host, against 1 and 3 
 
 ## What went wrong
 
-- The first id for a stream's rows was its id with bit 30 set. A review showed that module ids can reach that range after an override under a wrong clock.
+- The first id for a stream's rows was its id with bit 30 set. A model-run review showed that module ids can reach that range after an override under a wrong clock.
 - The first text promised that a rising sequence never overtakes. In 10, 20, 30, with 10 refused and 20 a duplicate, 30 does.
 - Rows count toward `state-bytes`, and only the removal of their stream frees them. That follows from having no time limit.

@@ -69,4 +69,4 @@ that loop barely grows. With seed 12 the WAL alone takes about 4,050 bytes, so t
 
 - A snapshot needs a flush without references, and a leader cannot flush uncommitted changes. If their commit needs the follower that waits for the snapshot, nothing moves. The leader now rebuilds its state machine from committed entries.
 - The simulator found a queued load that read an instance's row after that instance had been flushed as a reference, and idle partitions that never replaced their references.
-- A review found that a requested flush was ignored while a periodic one was due, so a backup's cut could hold references.
+- A model-run review found that a requested flush was ignored while a periodic one was due, so a backup's cut could hold references.

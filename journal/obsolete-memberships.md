@@ -4,7 +4,7 @@
 
 One simulator seed in 20,000 removed three nodes, left them running, and restored each to an old disk. They polled one another, elected unanimously
 and committed under a membership of long ago. The term poll asks only the voters of the membership in question, so it cannot notice that all of them
-are former voters. The first reaction was to narrow the simulator's fault bound and warn operators; a review judged that less strict.
+are former voters. The first reaction was to narrow the simulator's fault bound and warn operators; a model-run review judged that less strict.
 
 Scripting it showed that the bug was wider than removed nodes. Three members that a partition had been moved away from did the same, and so did one
 node alone, if its disk was from the time when the cluster had only that node.

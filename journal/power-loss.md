@@ -18,7 +18,7 @@ Every partition waits for a current catalog, and the catalog waited for each of 
 That alone was not enough: the check against [obsolete memberships](obsolete-memberships.md) still waited for the missing node. It now omits one node, if at least five voters have answered, after 2 s.
 An obsolete cluster can therefore form from all but one node of an earlier one. The cluster epoch limits what that costs.
 
-A review found that zones of 3, 2 and 1 nodes had five voters that survived any zone, and now had six that did not. The sixth voter is therefore left out if it would be the third in its zone.
+A model-run review found that zones of 3, 2 and 1 nodes had five voters that survived any zone, and now had six that did not. The sixth voter is therefore left out if it would be the third in its zone.
 
 ## Old disks
 

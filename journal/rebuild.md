@@ -30,7 +30,7 @@ A stream that rebuilds nothing pays one check of an empty map for each entry and
 
 ## What went wrong
 
-The first version ran a recorded timer whenever the copy had that id, so that none could fire again. A review showed that the fix of a timeout of 6 s, meant as 6 h, then reproduced the damage. The rebuild now also follows the
+The first version ran a recorded timer whenever the copy had that id, so that none could fire again. A model-run review showed that the fix of a timeout of 6 s, meant as 6 h, then reproduced the damage. The rebuild now also follows the
 instance's recorded timers. One that both have fires where the history says, which keeps the rule that messages go first after an outage. Any other fires at its own deadline.
 
 ## Planted bugs

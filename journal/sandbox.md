@@ -91,4 +91,4 @@ moving cold blocks to the end would each cut the misses. The loop is 7,700 of th
   and 1476 differed. V8 agreed with Pawl on all 1,500, so the fault is Chicory's; the instruction was not identified.
 - Jazzer (`JAZZER_FUZZ=1`, `ModuleFuzzTest`) found nothing in four minutes and 5.8 million inputs.
 - Rust 1.96 (release and debug, with `std`) and AssemblyScript (default and stub runtimes) guests were loaded and run once, outside the test suite.
-- Review found that a start function could leave a 16 MiB image behind a 100-byte module. The image is now charged to the work budget.
+- A model-run review found that a start function could leave a 16 MiB image behind a 100-byte module. The image is now charged to the work budget.

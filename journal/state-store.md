@@ -80,6 +80,6 @@ the sampling of small runs as most of the merge threads' time. Buffers are now r
 - Power loss, outside the tests: a writer on a loop-mounted ext4 image was suspended, the image was copied without its page cache, and the copy was mounted. In 19 such
   restarts each group was a prefix of its batches that included the last durable one. This does not reorder writes in the device's cache.
 - A full disk, outside the tests: another file filled a tmpfs for 4 s. Writers waited and resumed, and all rows were right.
-- A review found that the timer of a commit that had already happened started the next one early, so a burst of requested syncs could sustain itself.
+- A model-run review found that the timer of a commit that had already happened started the next one early, so a burst of requested syncs could sustain itself.
 
 An existing test installed a snapshot whose keys were not in order, which RocksDB accepted. An install is now one run, so the interface requires the order.
