@@ -35,6 +35,7 @@ final class FakeCatalog implements Definitions {
   private int clusterVersion = ClusterFeature.LATEST_VERSION;
   final Set<Integer> removedTenantIds = new HashSet<>();
   Quotas quotas = Quotas.DEFAULT;
+  int partitionCount = 1;
 
   FakeCatalog() {
     resetModule(1);
@@ -186,7 +187,7 @@ final class FakeCatalog implements Definitions {
 
   @Override
   public Partitioner getPartitioner() {
-    return new Partitioner(1, 2, 1, origins);
+    return new Partitioner(1, 2, partitionCount, origins);
   }
 
   @Override

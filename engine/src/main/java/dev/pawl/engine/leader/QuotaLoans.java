@@ -25,6 +25,9 @@ final class QuotaLoans {
   /** After this time without a decision, as while the catalog is down, the limit is final. */
   private static final long DECISION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Each term of the catalog starts at a random round, so closer rounds are of the same term. */
+  private static final long MAX_ROUND_DISTANCE = 1L << 32;
+
   private static final long NOT_WAITING = Long.MIN_VALUE;
 
   /** The use of one quota in one round, by this partition and by all. */
@@ -99,8 +102,10 @@ final class QuotaLoans {
     if (request.round() == reportedRound + 1) {
       request.totals().forEach(this::decideLoan);
     }
-    // The sum may be of either answer to a repeated request, so both are the same.
-    if (request.round() != reportedRound) {
+    // The sum may be of either answer to a repeated request, so both are the same, even if a
+    // delayed request of an earlier round arrives between them.
+    long roundDistance = reportedRound - request.round();
+    if (roundDistance < 0 || roundDistance > MAX_ROUND_DISTANCE) {
       reportedRound = request.round();
       reportedUsesByKey.clear();
       request.keys().forEach(key -> reportedUsesByKey.put(key, measureUse(key)));
@@ -121,7 +126,12 @@ final class QuotaLoans {
   private void decideLoan(QuotaUse total) {
     Loan loan = loansByKey.get(total.key());
     QuotaUse own = reportedUsesByKey.get(total.key());
-    if (loan != null && own != null) {
+    // A smaller total has another answer for this partition, such as its previous leader's. With
+    // it, the limit could exceed the quota.
+    if (loan != null
+        && own != null
+        && own.amount() <= total.amount()
+        && own.weight() <= total.weight()) {
       loan.decision = new Decision(own, total);
       loan.decidedAtNanos = getNowNanos();
       loan.waitingUntilNanos = NOT_WAITING;

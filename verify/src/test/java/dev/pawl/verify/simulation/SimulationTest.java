@@ -70,13 +70,6 @@ class SimulationTest {
     assertThat(result.acknowledgedCount()).isPositive();
   }
 
-  /** A change to the simulated code can make this seed pass without a fix; see the journal. */
-  @Test
-  @ExpectedFailure(value = "backlog-over-quota", message = "the partitions hold a backlog")
-  void backlogStaysWithinTwiceItsQuotaUnderFaults() {
-    assertThat(Simulation.runPipelineSeed(3_090_077, false).failure()).isNull();
-  }
-
   static LongStream getRolloutSeeds() {
     return LongStream.rangeClosed(1, ROLLOUT_SEED_COUNT);
   }
