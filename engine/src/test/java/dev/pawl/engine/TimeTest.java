@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -186,7 +185,21 @@ class TimeTest {
   }
 
   @Test
-  @ExpectedFailure(value = "late9/01", message = "outputs after a short outage")
+  void untrustedClockAfterIdleTimeIsHeldForItsWholeDuration() {
+    fixture.send(1, "reporting", "timer 1 18000");
+    fixture.send(1, "silent", "timer 2 18000");
+    fixture.startFollower();
+    fixture.runFor(12_000);
+    fixture.replica.clockCheck = () -> false;
+    fixture.runFor(8_000);
+    fixture.replica.clockCheck = () -> true;
+
+    fixture.promoteFollower();
+
+    assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @Test
   void idleTimeBeforeAnUntrustedClockIsNoOutage() {
     fixture.send(1, "k", "timer 1 13500");
     fixture.startFollower();

@@ -10,11 +10,16 @@ import java.util.concurrent.TimeUnit;
  * idle, so a successor's {@link TimerHold} depends on these notes.
  */
 final class PartitionOutageNotes {
+  private static final long NEVER_AVAILABLE = Long.MIN_VALUE;
+
   private final LeaderContext leader;
   private final TimerHold hold;
 
   /** When the partition last took messages, or else when this term began. */
   private long availableNanos;
+
+  /** The recorded time at which the partition last took messages in this term, or earlier. */
+  private long availableMillis = NEVER_AVAILABLE;
 
   /** Passes the predecessor's open outage and unfinished hold to {@code hold}. */
   PartitionOutageNotes(LeaderContext leader, TimerHold hold) {
@@ -33,31 +38,39 @@ final class PartitionOutageNotes {
 
   /** Logs the start of the current outage, once that is long enough for a hold. */
   void onUnavailable(long nowNanos) {
-    if (!isOutageNoted()
-        && TimerHold.getHoldNanos(TimeUnit.NANOSECONDS.toMillis(nowNanos - availableNanos)) > 0) {
-      appendNote(
-          OutageNotes.PARTITION_OUTAGE,
-          hold.getOutageMillis(nowNanos, leader.loop().clock().getEpochMillis()));
+    if (isOutageNoted()
+        || leader.replica().isHandingOver()
+        || TimerHold.getHoldNanos(TimeUnit.NANOSECONDS.toMillis(nowNanos - availableNanos)) == 0) {
+      return;
     }
+    LeaderLog log = leader.log();
+    log.proposeIfFull();
+    long entryMillis = log.readCallbackTimeMillis();
+    // With an untrusted clock, the entry repeats the previous entry's time, which may be long
+    // before the outage. The note's value is then negative.
+    long outageMillis =
+        log.hasTrustedTime() || availableMillis == NEVER_AVAILABLE
+            ? hold.getOutageMillis(nowNanos, leader.loop().clock().getEpochMillis())
+            : entryMillis - availableMillis + hold.getUndetectedMillis();
+    log.appendToOpenEntry(
+        RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_OUTAGE, outageMillis);
   }
 
   /** Logs the end of a noted outage. Must follow {@link TimerHold#onAvailable}. */
   void onAvailable(long nowNanos) {
     availableNanos = nowNanos;
-    if (isOutageNoted()) {
-      appendNote(
-          OutageNotes.PARTITION_HOLD,
-          TimeUnit.NANOSECONDS.toMillis(Math.max(0, hold.getEndNanos() - nowNanos)));
+    // Only a partition with timers and no open entry pays for a check of the clock.
+    availableMillis =
+        leader.state().getWakeups().hasTimers() && !leader.log().isEntryOpen()
+            ? leader.log().readTimeMillis()
+            : leader.state().getTimeMillis();
+    if (isOutageNoted() && !leader.replica().isHandingOver()) {
+      long holdMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, hold.getEndNanos() - nowNanos));
+      leader.log().append(RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_HOLD, holdMillis);
     }
   }
 
   private boolean isOutageNoted() {
     return leader.state().getOutageNotes().getPartitionStartMillis() != null;
-  }
-
-  private void appendNote(int kind, long durationMillis) {
-    if (!leader.replica().isHandingOver()) {
-      leader.log().append(RecordType.NOTE_REVISION, 0, 0, kind, durationMillis);
-    }
   }
 }

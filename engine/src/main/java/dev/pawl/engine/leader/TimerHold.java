@@ -104,6 +104,10 @@ public final class TimerHold {
         Math.max(undetectedMillis, outageMillis - getGapMillis(nowNanos, epochMillis));
   }
 
+  long getUndetectedMillis() {
+    return undetectedMillis;
+  }
+
   /** Returns the time since the partition last took messages. */
   long getOutageMillis(long nowNanos, long epochMillis) {
     return getGapMillis(nowNanos, epochMillis) + undetectedMillis;

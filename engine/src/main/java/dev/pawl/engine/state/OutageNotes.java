@@ -20,7 +20,10 @@ public final class OutageNotes {
   /** The stream's outage has ended, and its timers wait for {@code value} milliseconds. */
   public static final int STREAM_HOLD = 3;
 
-  /** The leader has run no callback for {@code value} milliseconds, although it can commit. */
+  /**
+   * The leader can commit, but has run no callback since {@code value} milliseconds before the
+   * entry's time. That may be negative if its clock is untrusted.
+   */
   public static final int PARTITION_OUTAGE = 4;
 
   /** The partition's outage has ended, and its timers wait for {@code value} milliseconds. */
