@@ -10,8 +10,10 @@ import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.NodePlacement;
 import dev.pawl.protocol.CatalogRequest.Nodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.NodeMain;
@@ -28,10 +30,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -167,11 +171,38 @@ public final class NodeCommand {
 
   @Command(name = "remove", description = "Drains nodes, up or down, and removes them permanently.")
   void removeNodes(@Mixin EvacuationOptions options) throws IOException {
+    Path root = options.cluster.getDataDirectory();
+    Map<Integer, Address> memberAddresses =
+        root == null ? Map.of() : readMemberAddresses(options.cluster);
     submitAndWait(options, new RemoveNodes(options.nodeIds), (node, _) -> isRemoved(node));
     for (int nodeId : options.nodeIds) {
       getCommandLine()
           .getOut()
           .printf("Removed node %d. Its process can be stopped and its data deleted.%n", nodeId);
+    }
+    if (root != null) {
+      // The nodes have been removed, so a file that cannot be updated does not fail the command.
+      try {
+        new ClusterDirectory(root).removeNodes(options.nodeIds, memberAddresses);
+      } catch (IOException | IllegalArgumentException e) {
+        getCommandLine()
+            .getErr()
+            .println(
+                "warning: replace the removed nodes' addresses in client.properties: "
+                    + e.getMessage());
+      }
+    }
+  }
+
+  /** Returns no address if the status is unavailable; the nodes' files then supply them. */
+  private static Map<Integer, Address> readMemberAddresses(ClusterOptions cluster) {
+    try {
+      return new ClusterOperator(cluster.getCredentials())
+          .getStatus().members().stream()
+              .map(ClusterStatus.Member::spec)
+              .collect(Collectors.toMap(NodeSpec::id, node -> Address.parse(node.address())));
+    } catch (PawlException e) {
+      return Map.of();
     }
   }
 

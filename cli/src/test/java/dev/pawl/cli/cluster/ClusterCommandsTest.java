@@ -9,7 +9,6 @@ import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.local.Ports;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -289,7 +288,6 @@ class ClusterCommandsTest {
 
   /** A copy at that address has the same cluster id, and would take these clients' messages. */
   @Test
-  @ExpectedFailure(value = "clients9/05", message = "addresses in client.properties")
   void credentialsDropTheAddressOfARemovedNode() throws IOException {
     int port = Ports.findFreeRange(4);
     runPawl("cluster up --data-dir DIR --nodes 4 --partitions 2 --base-port " + port + SMALL_NODES);

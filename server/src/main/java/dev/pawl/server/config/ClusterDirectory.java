@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * client.properties    the operator's addresses and token
  * ca.pem, ca.key       the certificate authority, if the cluster uses TLS
  * config/node-N/       all that node N's machine needs: node.properties, node.pem, node.key, ca.pem
+ * config/node-N/removed  exists once node N has been removed from the cluster
  * last-node-id         the highest id that was ever configured
  * </pre>
  */
@@ -91,6 +92,11 @@ public record ClusterDirectory(Path root) {
       }
     }
     return configs;
+  }
+
+  /** Like {@link #readNodeConfigs}, without the nodes that {@link #removeNodes} has marked. */
+  public List<NodeConfig> readMemberConfigs() throws IOException {
+    return readNodeConfigs().stream().filter(config -> !isRemoved(config.nodeId())).toList();
   }
 
   /**
@@ -160,7 +166,9 @@ public record ClusterDirectory(Path root) {
     }
     Files.writeString(root.resolve(LAST_NODE_ID), configs.getLast().nodeId() + "\n");
     Set<Address> addresses = new LinkedHashSet<>(isNew ? List.of() : readCredentials().addresses());
-    addresses.addAll(peers.values());
+    peers.entrySet().stream()
+        .filter(peer -> !isRemoved(peer.getKey()))
+        .forEach(peer -> addresses.add(peer.getValue()));
     if (isNew) {
       writeCredentials(List.copyOf(addresses), first);
     } else {
@@ -205,11 +213,11 @@ public record ClusterDirectory(Path root) {
    * original.
    */
   public List<Address> listNodeAddresses() throws IOException {
-    List<NodeConfig> configs = readNodeConfigs();
-    List<Address> configured = configs.stream().map(NodeConfig::address).toList();
+    List<Address> configured = readMemberConfigs().stream().map(NodeConfig::address).toList();
     List<Address> listed = readCredentials().addresses();
-    return configs.isEmpty()
-            || (listed.containsAll(configured) && listed.size() <= findLastNodeId(configs))
+    return configured.isEmpty()
+            || (listed.containsAll(configured)
+                && listed.size() <= findLastNodeId(readNodeConfigs()))
         ? listed
         : configured;
   }
@@ -234,6 +242,51 @@ public record ClusterDirectory(Path root) {
     }
     addresses.add(address);
     updateAddresses(addresses);
+  }
+
+  /**
+   * Drops the addresses of removed nodes from the credentials. A copy of the cluster may later run
+   * at one of them, and would accept the same token.
+   *
+   * @param memberAddresses the cluster's addresses before the removal, by node id. A node that it
+   *     lacks was removed earlier, and has the address in its file
+   * @throws IOException also if the credentials would have no address left
+   */
+  public void removeNodes(List<Integer> nodeIds, Map<Integer, Address> memberAddresses)
+      throws IOException {
+    List<NodeConfig> configs = readNodeConfigs();
+    Map<Integer, Address> addressesById = new TreeMap<>();
+    readMemberConfigs().forEach(config -> addressesById.put(config.nodeId(), config.address()));
+    addressesById.putAll(memberAddresses);
+    addressesById.keySet().retainAll(nodeIds);
+    Set<Address> removed = new LinkedHashSet<>(addressesById.values());
+    memberAddresses.forEach(
+        (nodeId, address) -> {
+          if (!nodeIds.contains(nodeId)) {
+            removed.remove(address);
+          }
+        });
+    List<Address> remaining =
+        readCredentials().addresses().stream().filter(it -> !removed.contains(it)).toList();
+    if (remaining.isEmpty()) {
+      throw new IOException(getCredentialsFile() + " lists no other node");
+    }
+    // In a directory of release 0.1.0, the number of addresses has been the highest id.
+    Files.writeString(root.resolve(LAST_NODE_ID), findLastNodeId(configs) + "\n");
+    for (int nodeId : nodeIds) {
+      if (Files.exists(getConfigFile(nodeId))) {
+        Files.writeString(getRemovalMarker(nodeId), "");
+      }
+    }
+    updateAddresses(remaining);
+  }
+
+  private boolean isRemoved(int nodeId) {
+    return Files.exists(getRemovalMarker(nodeId));
+  }
+
+  private Path getRemovalMarker(int nodeId) {
+    return getConfigDirectory(nodeId).resolve("removed");
   }
 
   private void updateAddresses(Collection<Address> addresses) throws IOException {

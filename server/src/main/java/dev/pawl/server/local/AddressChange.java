@@ -32,7 +32,7 @@ public final class AddressChange {
   public static List<Address> selectAddresses(ClusterDirectory directory, Credentials credentials)
       throws IOException {
     List<Address> listed = directory.listNodeAddresses();
-    List<NodeConfig> configs = directory.readNodeConfigs();
+    List<NodeConfig> configs = directory.readMemberConfigs();
     List<Address> configured = configs.stream().map(NodeConfig::address).toList();
     if (configured.isEmpty() || configured.containsAll(listed)) {
       return listed;

@@ -33,6 +33,48 @@ class ClusterDirectoryTest {
   }
 
   @Test
+  void addressOfARemovedNodeDoesNotReturn() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+
+    directory.removeNodes(List.of(2), Map.of());
+    directory.addNodes(List.of(createNode("127.0.0.1:7403", "")), false, Map.of());
+    Files.delete(directory.getConfigFile(1));
+    directory.setAddress(3, Address.parse("127.0.0.1:7409"), directory.listNodeAddresses());
+
+    assertThat(directory.readCredentials().addresses())
+        .containsExactly(Address.parse("127.0.0.1:7401"), Address.parse("127.0.0.1:7409"));
+  }
+
+  @Test
+  void removalDropsTheAddressOfANodeWhoseFilesAreElsewhere() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+    Files.delete(directory.getConfigFile(2));
+
+    directory.removeNodes(List.of(2), Map.of(2, Address.parse("127.0.0.1:7402")));
+
+    assertThat(directory.readCredentials().addresses())
+        .containsExactly(Address.parse("127.0.0.1:7401"));
+  }
+
+  @Test
+  void removalKeepsAnAddressThatAnotherMemberHas() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+
+    directory.removeNodes(List.of(2), Map.of(3, Address.parse("127.0.0.1:7402")));
+
+    assertThat(directory.readCredentials().addresses()).hasSize(2);
+  }
+
+  @Test
+  void removalNeverEmptiesTheCredentials() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+
+    assertThatThrownBy(() -> directory.removeNodes(List.of(1, 2), Map.of()))
+        .hasMessageContaining("lists no other node");
+    assertThat(directory.readCredentials().addresses()).hasSize(2);
+  }
+
+  @Test
   void laterNodeSharesSecretsAndSettings() throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     directory.addNodes(
