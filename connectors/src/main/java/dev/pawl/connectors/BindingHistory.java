@@ -28,6 +28,12 @@ record BindingHistory(List<Binding> bindings) {
   static final BindingHistory EMPTY = new BindingHistory(List.of());
   private static final int MAX_BINDING_COUNT = 64;
 
+  /**
+   * After an override, the catalog skips at least twice this number of ids from the highest that
+   * has survived. The other half allows for the ids that were lost.
+   */
+  private static final int MIN_OVERRIDE_ID_GAP = 1 << 18;
+
   /** Identifies a stream among all clusters. */
   record GlobalId(long clusterFingerprint, int streamId) {
     static GlobalId of(Partitioner partitioner, int streamId) {
@@ -164,6 +170,20 @@ record BindingHistory(List<Binding> bindings) {
         stream.equals(original)
             && listStreams().noneMatch(other -> stream.isOlderThan(other.stream()));
     return isLatest ? findStartOfLatest(stream) : findStartOfRemoved(stream, original);
+  }
+
+  /**
+   * Returns {@code start}, with an unknown outcome for the records of the stream that preceded
+   * {@code original} if an override may have lost that stream. Its removal would look the same.
+   */
+  Bounds markLostRecordsUnknown(GlobalId original, Bounds start) {
+    return listStreams()
+        .filter(other -> other.stream().isOlderThan(original))
+        .findFirst()
+        .filter(other -> original.streamId() - other.stream().streamId() >= MIN_OVERRIDE_ID_GAP)
+        .map(other -> Math.min(other.startBounds().settledEnd(), start.settledEnd()))
+        .map(settledEnd -> new Bounds(settledEnd, start.getMaxEnd()))
+        .orElse(start);
   }
 
   /** {@code stream} has had the name since its creation, so only an unknown period can be its. */

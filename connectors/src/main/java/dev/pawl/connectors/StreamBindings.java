@@ -268,7 +268,7 @@ final class StreamBindings {
       start = hasMarks ? Bounds.NONE : delivered;
     }
     storeHistory(route, history.withStream(new Existing(delivered, stream, original, start)));
-    return isDurable(route) ? start : null;
+    return isDurable(route) ? history.markLostRecordsUnknown(original, start) : null;
   }
 
   /**

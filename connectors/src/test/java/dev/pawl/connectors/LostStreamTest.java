@@ -3,7 +3,6 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.Test;
 /** An accepted loss removes a stream from the catalog after a source has delivered to it. */
 class LostStreamTest extends ConnectorTestBase {
   @Test
-  @ExpectedFailure(value = "lost-stream", message = "outputs and dead letters")
   void recordsOfALostStreamAreAppliedAgainOrReported() throws Exception {
     TopicPartition partition = createPartition("lost");
     cluster.stop(3);

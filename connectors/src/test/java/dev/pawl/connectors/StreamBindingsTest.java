@@ -232,6 +232,26 @@ class StreamBindingsTest {
   }
 
   @Test
+  void onlyTheRecordsOfTheLastStreamBeforeAnOverrideHaveAnUnknownOutcome() {
+    Model model = new Model();
+    for (int index = 0; index < 2; index++) {
+      model.create();
+      model.deliver();
+    }
+    model.lastStreamId += 1 << 19;
+    Original successor = model.create();
+    assertThat(model.bind(model.current)).isEqualTo(new Bounds(10, 20));
+
+    model.advance();
+    model.run(Step.CRASH, new Random(0));
+    model.restore(successor);
+    assertThat(model.bind(model.current)).isEqualTo(new Bounds(10, 20));
+
+    model.create();
+    assertThat(model.bind(model.current).settledEnd()).isEqualTo(30);
+  }
+
+  @Test
   void firstStreamOfAnotherClusterReplacesTheLostOne() {
     for (boolean isRestored : List.of(false, true)) {
       Model model = new Model();
