@@ -103,9 +103,18 @@ abstract class ConnectorRunner implements Callable<Integer> {
           name,
           SHUTDOWN_TIMEOUT_SECONDS);
     }
+    if (hasCommitted && isHandlingSighup()) {
+      return; // SIGHUP requests no stop, and a supervisor may not restart after status 0.
+    }
     // In a shutdown hook, only halt can replace the signal's exit status. That status thus remains
     // only if the signal came before this hook was registered.
     Runtime.getRuntime().halt(hasCommitted ? 0 : 1);
+  }
+
+  /** No supported API gives the signal, but the JVM names the thread that runs the hooks for it. */
+  private static boolean isHandlingSighup() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(thread -> thread.getName().equals("SIGHUP handler"));
   }
 
   private Map<String, Object> readKafkaProperties() throws IOException {

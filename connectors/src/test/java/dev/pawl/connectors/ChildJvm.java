@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,6 +61,12 @@ record ChildJvm(Process process) implements AutoCloseable {
   /** {@code signal} is a name such as {@code STOP}. */
   void sendSignal(String signal) throws IOException {
     new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start().onExit().join();
+  }
+
+  /** Returns whether the process has inherited that disposition, which a JVM keeps. */
+  boolean isSighupIgnored() throws IOException {
+    return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+        .anyMatch(line -> line.matches("SigIgn:.*[13579bdf]"));
   }
 
   /** Sends SIGTERM, and waits for the exit. */

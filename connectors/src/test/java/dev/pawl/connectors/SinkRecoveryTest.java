@@ -1,8 +1,10 @@
 package dev.pawl.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.pawl.protocol.Output;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
@@ -75,6 +77,38 @@ class SinkRecoveryTest extends ConnectorTestBase {
         () -> !restarted.process().isAlive() || readOutputIds("initial").contains(next.getId()));
     assertThat(readOutputIds("initial")).hasSize(1);
     checkFailure(restarted, "--accept-data-loss=cursor:");
+  }
+
+  @Test
+  @ExpectedFailure(value = "clients9/03", message = "outputs after the loss")
+  void lossOfTheFirstTransactionIsReported() throws Exception {
+    Route route = createStream("unrecorded");
+    createPartition("unrecorded");
+    copyOutput(route, "lost");
+    kafka.truncateSegments(Map.of("pawl-cursor-unrecorded", 0L, "unrecorded", 0L));
+    Output next = emitOutput(route, "next");
+
+    ChildJvm restarted = startSink(route);
+
+    waitUntil(
+        "the sink exits or writes",
+        () -> !restarted.process().isAlive() || readOutputIds("unrecorded").contains(next.getId()));
+    assertThat(readOutputIds("unrecorded")).as("outputs after the loss").isEmpty();
+  }
+
+  @Test
+  void exitStatusAfterSighupMakesASupervisorRestartTheConnector() throws Exception {
+    Route route = createStream("hangup");
+    createPartition("hangup");
+    Output output = emitOutput(route, "key");
+    ChildJvm sink = startSink(route);
+    waitForOutput(output);
+
+    assumeFalse(sink.isSighupIgnored(), "the tests run under nohup");
+    sink.sendSignal("HUP");
+
+    assertThat(waitForExit(sink)).isEqualTo(129);
+    assertThat(readUncommittedOutputs(route)).isEmpty();
   }
 
   @Test
