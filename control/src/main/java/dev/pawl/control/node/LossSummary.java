@@ -117,7 +117,7 @@ final class LossSummary {
    * Covers the replicas that an empty node opens only once it has a cluster and a catalog. During a
    * move, either set of nodes may be the voters. If any of those has data, it reports the wait.
    */
-  private void addExpectedWait(Assignment assignment) {
+  void addExpectedWait(Assignment assignment) {
     List<Integer> lostIds =
         assignment.getHostIds().stream()
             .filter(id -> isDownOrEmpty(id, assignment.groupId()))

@@ -117,6 +117,11 @@ public final class MembershipCheck {
     return isDispensable(silentIds) ? List.of() : silentIds;
   }
 
+  /** Returns the catalog's newest settled membership that a peer has named, or an older one. */
+  SettledMembership getSettledMembership() {
+    return view.settled();
+  }
+
   private boolean isDispensable(List<Integer> silentIds) {
     return silentIds.size() == 1
         && Math.max(Set.copyOf(getUnconfirmedVoterIds()).size(), catalogAnswerCount)

@@ -133,7 +133,10 @@ public final class StatusService {
           catalog.getNodes().stream().map(NodeRow::getId).toList(),
           new GetNodeStatus(),
           POLL_TIMEOUT_MILLIS,
-          statuses -> responder.reply(StatusSummary.summarize(catalog, statuses)));
+          statuses ->
+              responder.reply(
+                  StatusSummary.summarize(
+                      catalog, membershipCheck.getSettledMembership(), statuses)));
     }
   }
 

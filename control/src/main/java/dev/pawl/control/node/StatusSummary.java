@@ -8,11 +8,13 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.replication.Replica;
+import dev.pawl.replication.SettledMembership;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -55,6 +57,12 @@ final class StatusSummary {
 
   /** A node that {@code statusesByNode} lacks is down. */
   static ClusterStatus summarize(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
+    return summarize(catalog, SettledMembership.INITIAL, statusesByNode);
+  }
+
+  /** {@code settled} is that of the catalog's own group, and may be newer than {@code catalog}. */
+  static ClusterStatus summarize(
+      Catalog catalog, SettledMembership settled, Map<Integer, NodeStatus> statusesByNode) {
     StatusSummary summary = new StatusSummary(catalog, statusesByNode);
     List<ClusterStatus.Member> members =
         catalog.getNodes().stream().map(summary::describeMember).toList();
@@ -64,6 +72,9 @@ final class StatusSummary {
             .filter(assignment -> leaderIds.get(assignment.groupId()) == Replica.NO_NODE)
             .toList();
     LossSummary losses = new LossSummary(statusesByNode, leaderless);
+    if (leaderIds.getFirst() == Replica.NO_NODE && !losses.isWaiting(Frames.CATALOG_GROUP)) {
+      summary.findNewerCatalogAssignment(settled).ifPresent(losses::addExpectedWait);
+    }
     if (!summary.diskAges.getOldNodeIds().isEmpty()) {
       summary.problems.add(summary.diskAges.describeOldDisks());
     }
@@ -86,6 +97,21 @@ final class StatusSummary {
         statusesByNode.values().stream().mapToInt(NodeStatus::coldReplicaCount).sum(),
         statusesByNode.values().stream().map(NodeStatus::toProcessSample).toList(),
         statusesByNode.values().stream().mapToInt(NodeStatus::historyCopyCount).sum());
+  }
+
+  /**
+   * Returns the voters after a move that {@link #catalog} lacks. A voter that it does not list has
+   * not been polled, and must not count as down.
+   */
+  private Optional<Assignment> findNewerCatalogAssignment(SettledMembership settled) {
+    List<Integer> voterIds = settled.voters();
+    long version = settled.version();
+    return !catalog.isEmpty()
+            && version > catalog.getAssignment(Frames.CATALOG_GROUP).settledVersion()
+            && catalog.getNodes().stream().map(NodeRow::getId).toList().containsAll(voterIds)
+        ? Optional.of(
+            new Assignment(Frames.CATALOG_GROUP, version, voterIds, voterIds, version, List.of()))
+        : Optional.empty();
   }
 
   private ClusterStatus.Member describeMember(NodeRow node) {

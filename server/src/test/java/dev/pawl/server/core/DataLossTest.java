@@ -21,6 +21,7 @@ import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
@@ -322,6 +323,32 @@ class DataLossTest {
     runPrintedCommand(4);
 
     assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
+  }
+
+  /** Node 2 stops before the move to node 4, and later answers the status from its old catalog. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void lossOfBothCatalogVotersAfterAMoveIsReported(int commandNodeId) {
+    createCluster(4, 1);
+    cluster.callCatalog(new DrainNodes(List.of(3), true));
+    cluster.events.runFor(2_000);
+    cluster.kill(2);
+    cluster.events.runFor(15_000);
+    cluster.callCatalog(new CreateTenant("later"));
+    cluster.events.runFor(1_000);
+    assertThat(getReplicaIds(0)).containsExactlyInAnyOrder(1, 2, 4);
+    cluster.kill(3);
+
+    wipeAndStart(List.of(1, 4), 2, 3);
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.callNode(commandNodeId, new GetClusterStatus()).blockers())
+        .filteredOn(blocker -> blocker.groupIds().contains(Frames.CATALOG_GROUP))
+        .as("blockers of the catalog")
+        .extracting(Blocker::nodeId)
+        .containsExactly(1, 4);
+    runPrintedCommand(commandNodeId);
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(2);
   }
 
   /** The moves off the dead node 4 start 2 s after its drain, and settle within 1.5 s. */

@@ -2,7 +2,6 @@ package dev.pawl.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -38,15 +37,6 @@ class SimulationTest {
     SimulationResult result = Simulation.runSeed(seed, true);
 
     assertThat(result.failure()).as("pawl verify simulate --data-loss --seed %d", seed).isNull();
-  }
-
-  /** A change to the simulated code can make this seed pass without a fix; see the journal. */
-  @Test
-  @ExpectedFailure(
-      value = "catalog-loss-unreported",
-      message = "neither settles nor reports a loss")
-  void lossOfBothCatalogVotersAfterAMoveIsReported() {
-    assertThat(Simulation.runSeed(3_080_107, true).failure()).isNull();
   }
 
   @ParameterizedTest
