@@ -25,4 +25,4 @@ simulated disk's files (`HISTORY_IS_RETAINED`). It skips a disk that has lacked 
 | A thousandth of the age | Default, 1 to 12 | 2 |
 
 It also found a real bug, in backup seed 25: chunks that were imported twice counted twice, so history went early. d4001eeb ends those repeated imports.
-- **A false alarm of the new check:** Seeds 3061006 and 3061350 at commit 0c5726b8 flipped a bit in one of the newest segments. Recovery moved those to `damaged-N/`, as documented, and `HISTORY_IS_RETAINED` took that for early expiry. It now exempts a segment only while an older one with a marker of lost commits still exists.
+- **A false alarm of the new check:** Seeds 3061006 and 3061350 at commit 0c5726b8 flipped a bit in one of the newest segments. Recovery moved those to `damaged-N/`, as documented, and `HISTORY_IS_RETAINED` took that for early expiry. It now exempts only the move of a segment to `damaged-N/`, while an older one with a marker of lost commits still exists. At first it exempted a deletion and a recycling too, which `RetentionMonitorTest` shows.

@@ -44,6 +44,7 @@ final class HashChainMachine implements StateMachine {
   private long blockedIndex;
   private boolean isWaitingForStore;
   private boolean isApplyBlocked;
+  private boolean isFlushBlocked;
   private boolean isLoaded;
   private boolean isWarmUpBlocked;
   private boolean isLeading;
@@ -99,6 +100,10 @@ final class HashChainMachine implements StateMachine {
 
   void setApplyBlocked(boolean isBlocked) {
     isApplyBlocked = isBlocked;
+  }
+
+  void setFlushBlocked(boolean isBlocked) {
+    isFlushBlocked = isBlocked;
   }
 
   /** Applies a random command speculatively, and leaves it for {@link #proposePending}. */
@@ -259,6 +264,11 @@ final class HashChainMachine implements StateMachine {
       batch.put(new byte[] {ROW_PREFIX, (byte) rowIndex}, Arrays.copyOf(value, ROW_PADDING_BYTES));
     }
     dirtyRowIndexes.clear();
+  }
+
+  @Override
+  public boolean continueCollecting() {
+    return !isFlushBlocked;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,17 @@ class HistoryCopyTest {
   @CsvSource({"0, 1", "0, 2", "500, 1", "500, 2"})
   void diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers(
       int earlierCommandCount, int lastDeferredId) {
+    checkDiskReplacementDuringAFullStop(earlierCommandCount, lastDeferredId, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "500, 1", "500, 2"})
+  void snapshotForAReplacedDiskWaitsForASlowFlush(int earlierCommandCount, int lastDeferredId) {
+    checkDiskReplacementDuringAFullStop(earlierCommandCount, lastDeferredId, 5_000);
+  }
+
+  private static void checkDiskReplacementDuringAFullStop(
+      int earlierCommandCount, int lastDeferredId, long flushDelayMillis) {
     TestCluster cluster = createCluster();
     cluster.commitCommands(earlierCommandCount);
     List<TestNode> voters = cluster.getNodes().subList(0, 3);
@@ -116,12 +128,56 @@ class HistoryCopyTest {
     voters.subList(0, 2).forEach(TestNode::start);
     cluster.getNode(3).loseDisk(GROUP);
     voters.forEach(node -> node.getHost().setHistoryCopyEnabled(true));
+    if (flushDelayMillis > 0) {
+      List<TestNode> peers = voters.subList(0, 2);
+      cluster.waitUntil(
+          "the peers have loaded",
+          () -> peers.stream().allMatch(peer -> peer.getMachine(GROUP) != null));
+      peers.forEach(peer -> peer.getMachine(GROUP).setFlushBlocked(true));
+      cluster.runFor(flushDelayMillis);
+      peers.forEach(peer -> peer.getMachine(GROUP).setFlushBlocked(false));
+    }
     cluster.runFor(10_000);
 
     for (long index = 1; index <= lastIndex; index++) {
       assertThat(cluster.getNode(3).readEntry(GROUP, index).type())
           .isNotEqualTo(LogEntry.COMMAND_WITHOUT_INPUTS);
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "core8/06", message = "entry on the replaced disk")
+  void replacedDiskThatItsLeaderNeedsToCommitGetsTheInputsOfADemotedPeer() {
+    TestCluster cluster = createCluster();
+    List<TestNode> voters = cluster.getNodes().subList(0, 3);
+    List<Integer> voterIds = TestCluster.getIds(voters);
+    TestPlacement placement = new TestPlacement(GROUP, voterIds, voterIds, 0);
+    for (TestNode voter : voters) {
+      placement.applyTo(voter, voterIds, true);
+      voter.getHost().setDemotionEnabled(true);
+    }
+    cluster.runFor(2_000);
+    cluster.commitCommands(30);
+    cluster.runFor(300);
+    TestNode rebuilt = cluster.waitForLeader();
+    long index = rebuilt.getStatus(GROUP).commitIndex();
+    TestNode deferred = findDeferredNode(cluster, index);
+    TestNode source = cluster.getNode(6 - rebuilt.id - deferred.id);
+    source.kill();
+    cluster.runFor(5_000);
+
+    rebuilt.loseDisk(GROUP);
+    rebuilt.getHost().setHistoryCopyEnabled(true);
+    cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
+    source.start();
+    source.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(10_000);
+
+    assertThat(source.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+    assertThat(rebuilt.getStatus(GROUP).isCopyingHistory()).isFalse();
+    assertThat(rebuilt.readEntry(GROUP, index).type())
+        .as("entry on the replaced disk")
+        .isEqualTo(LogEntry.COMMAND);
   }
 
   @Test
@@ -348,6 +404,31 @@ class HistoryCopyTest {
 
     assertThat(moved.getStatus(GROUP).isCopyingHistory()).isFalse();
     assertThat(moved.readEntry(GROUP, 10)).isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure(value = "core8/01", message = "entry on the new replica")
+  void moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute() {
+    TestCluster cluster = createCluster();
+    cluster.runFor(2_000);
+    cluster.commitCommands(30);
+    cluster.runFor(300);
+    long index = cluster.waitForLeader().getStatus(GROUP).commitIndex();
+    TestNode deferred = findDeferredNode(cluster, index);
+    TestNode moved = moveWithoutCopy(cluster);
+    List<TestNode> sources =
+        cluster.getNodes().subList(0, 3).stream().filter(node -> node.id != deferred.id).toList();
+
+    sources.forEach(TestNode::kill);
+    moved.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(70_000);
+    sources.forEach(TestNode::start);
+    cluster.runFor(10_000);
+
+    assertThat(sources.getLast().readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+    assertThat(moved.readEntry(GROUP, index).type())
+        .as("entry on the new replica")
+        .isEqualTo(LogEntry.COMMAND);
   }
 
   @Test

@@ -333,6 +333,7 @@ class AvailabilityTest {
     cluster.events.runFor(30_000);
 
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .isNotEmpty()
         .as("leaders beside the dead node")
         .doesNotContain(0);
   }
@@ -387,6 +388,7 @@ class AvailabilityTest {
     cluster.events.runFor(20_000);
 
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .isNotEmpty()
         .as("leaders after the override")
         .doesNotContain(0);
   }

@@ -12,6 +12,8 @@ import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.SendResults;
@@ -88,6 +90,12 @@ final class TestStream {
         .callPartition(
             getLeaderIdsByGroup().get(partition), partition, new GetInstance(streamId, MODULE, key))
         .state();
+  }
+
+  Replay replayInstance(String key) {
+    int partition = getPartition(key);
+    return cluster.callPartition(
+        getLeaderIdsByGroup().get(partition), partition, new ReplayInstance(streamId, MODULE, key));
   }
 
   private List<Integer> getLeaderIdsByGroup() {

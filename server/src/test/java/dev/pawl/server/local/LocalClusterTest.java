@@ -16,16 +16,23 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 
 /** Faults on three real node processes with TLS. Each test has its own stream. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LocalClusterTest {
   /** Follows a WAL segment's header block and its first frame's header. */
   private static final int FIRST_RECORD_OFFSET = 4096 + 16;
@@ -101,26 +108,29 @@ class LocalClusterTest {
     load.stopAndVerify();
   }
 
+  /**
+   * Runs first: a restart would wait for node 3 to fill a gap that another test left in history.
+   */
   @Test
+  @Order(1)
   void eachSurvivorRestartsBesideADeadNodeWithAnIntactAnOldAndAnEmptyDisk() throws Exception {
     CounterLoad load = new CounterLoad(client, "demotion");
     load.waitForProgress();
+    waitUntilNoProblemRemains();
     cluster.kill(3);
-    waitUntilOnlyNode3IsAbsent();
+    Set<Integer> replacedIds = new HashSet<>();
+    waitUntilOnlyNode3IsAbsent(replacedIds);
     for (int nodeId : List.of(1, 2)) {
       Path oldDisk = cluster.getDirectory().resolve("old-disk");
-      restartUnderLoad(load, nodeId, () -> cluster.copyData(nodeId, oldDisk));
-      restartUnderLoad(load, nodeId, () -> cluster.restoreData(nodeId, oldDisk));
-      restartUnderLoad(load, nodeId, () -> cluster.wipe(nodeId));
+      restartUnderLoad(load, nodeId, replacedIds, () -> cluster.copyData(nodeId, oldDisk));
+      replacedIds.add(nodeId);
+      restartUnderLoad(load, nodeId, replacedIds, () -> cluster.restoreData(nodeId, oldDisk));
+      restartUnderLoad(load, nodeId, replacedIds, () -> cluster.wipe(nodeId));
     }
     load.stopAndVerify();
     assertThat(cluster.getLogFile(1)).content().contains("has recovered in");
     healCluster();
-    assertThat(
-            Polling.waitUntil(
-                Duration.ofMinutes(2), () -> cluster.getStatus().problems().isEmpty()))
-        .as(() -> cluster.getStatus().toString())
-        .isTrue();
+    waitUntilNoProblemRemains();
   }
 
   @Test
@@ -217,25 +227,39 @@ class LocalClusterTest {
     assertThatThrownBy(() -> PawlClient.connect(options).close()).isInstanceOf(PawlException.class);
   }
 
-  private static void restartUnderLoad(CounterLoad load, int nodeId, DiskChange diskChange)
+  private static void restartUnderLoad(
+      CounterLoad load, int nodeId, Set<Integer> replacedIds, DiskChange diskChange)
       throws IOException {
     cluster.kill(nodeId);
     diskChange.apply();
     cluster.start(nodeId);
     load.waitForProgress();
-    waitUntilOnlyNode3IsAbsent();
+    waitUntilOnlyNode3IsAbsent(replacedIds);
+  }
+
+  private static void waitUntilNoProblemRemains() throws IOException {
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(2), () -> cluster.getStatus().problems().isEmpty()))
+        .as(() -> cluster.getStatus().toString())
+        .isTrue();
   }
 
   /**
-   * Waits until every group has demoted node 3, and no other replica is recovering. A replaced
-   * disk's copy of history waits for node 3, which has the only copy of some inputs.
+   * Waits until every group has demoted node 3, and no other replica is recovering. Only the nodes
+   * of {@code replacedIds} may be copying history, since they wait for node 3, which has the only
+   * copy of some inputs. How much they have copied depends on timing, so {@code
+   * ReplacedDiskHistoryTest} checks that in simulated time.
    */
-  private static void waitUntilOnlyNode3IsAbsent() throws IOException {
+  private static void waitUntilOnlyNode3IsAbsent(Set<Integer> replacedIds) throws IOException {
+    Predicate<String> isExpectedCopy =
+        problem ->
+            replacedIds.stream()
+                .anyMatch(id -> problem.matches("Node " + id + " has .* copying history\\."));
     Polling.Condition isSettled =
         () -> {
           ClusterStatus status = cluster.getStatus();
-          return status.problems().stream().filter(it -> !it.contains("copying history")).count()
-                  == 1
+          return status.problems().stream().filter(isExpectedCopy.negate()).count() == 1
               && status.demotedReplicaCount() == status.getPartitionCount() + 1;
         };
     assertThat(Polling.waitUntil(Duration.ofMinutes(1), isSettled))

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ public final class SimulatedDisk {
   private long capacityBytes = TOTAL_BYTES;
 
   private boolean hasLackedSpace;
-  private Consumer<Path> onRemoval = _ -> {};
+  private BiConsumer<Path, @Nullable Path> onRemoval = (_, _) -> {};
   private Consumer<Throwable> onFatalError =
       error -> {
         throw new IllegalStateException(error);
@@ -75,8 +76,11 @@ public final class SimulatedDisk {
     onFatalError = handler;
   }
 
-  /** Later processes call {@code listener} just before they delete or rename a file. */
-  public void setRemovalListener(Consumer<Path> listener) {
+  /**
+   * Later processes call {@code listener} just before they delete or rename a file, with its path
+   * and its new path, which is null for a deletion.
+   */
+  public void setRemovalListener(BiConsumer<Path, @Nullable Path> listener) {
     onRemoval = listener;
   }
 

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class SimulatedFileSystem implements FileSystem {
   private final Clock clock;
   private final long totalBytes;
   private final LongSupplier freeBytes;
-  private final Consumer<Path> onRemoval;
+  private final BiConsumer<Path, @Nullable Path> onRemoval;
 
   SimulatedFileSystem(
       FileTree tree,
@@ -32,7 +32,7 @@ final class SimulatedFileSystem implements FileSystem {
       Clock clock,
       long totalBytes,
       LongSupplier freeBytes,
-      Consumer<Path> onRemoval) {
+      BiConsumer<Path, @Nullable Path> onRemoval) {
     this.tree = tree;
     this.device = device;
     this.threads = threads;
@@ -106,14 +106,14 @@ final class SimulatedFileSystem implements FileSystem {
   @Override
   public void rename(Path source, Path target) throws IOException {
     device.perform(Operation.METADATA, threads);
-    onRemoval.accept(source);
+    onRemoval.accept(source, target);
     tree.rename(source, target);
   }
 
   @Override
   public void delete(Path path) throws IOException {
     device.perform(Operation.METADATA, threads);
-    onRemoval.accept(path);
+    onRemoval.accept(path, null);
     tree.delete(path);
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a node removes a file of its history only for its age, for the size budget or for
@@ -18,6 +19,7 @@ final class RetentionMonitor {
   private static final String SEGMENT_SUFFIX = ".wal";
   private static final String CHUNK_SUFFIX = ".history";
   private static final Pattern CHUNK_NAME = Pattern.compile("(?:\\d+-){6}(\\d+)\\.history");
+  private static final Pattern QUARANTINED_PATH = Pattern.compile("damaged-\\d+/[^/]+");
   private static final Pattern BACKDATE_MARKER_NAME = Pattern.compile("backdate-(\\d+)-(-?\\d+)");
 
   private final Environment environment;
@@ -37,8 +39,10 @@ final class RetentionMonitor {
     maxClockErrorMillis = Math.max(maxClockErrorMillis, errorMillis);
   }
 
-  /** Runs on a storage thread, just before {@code path} is deleted or renamed. */
-  void checkRemoval(Path path) {
+  /**
+   * Runs on a storage thread, just before {@code path} is deleted, or renamed to {@code target}.
+   */
+  void checkRemoval(Path path, @Nullable Path target) {
     if (!path.startsWith(WAL_DIRECTORY) || machine.getDisk().hasLackedSpace()) {
       return;
     }
@@ -51,7 +55,9 @@ final class RetentionMonitor {
             .toList();
     // Recovery deletes the newest segments if they have no commit.
     boolean isHistory = isSegment ? segments.size() > 1 : hasSuffix(path, CHUNK_SUFFIX);
-    if (!isHistory || !files.contains(path) || (isSegment && followsLostCommits(path, files))) {
+    if (!isHistory
+        || !files.contains(path)
+        || (isSegment && isInQuarantine(target) && followsLostCommits(path, files))) {
       return;
     }
     long sizeBytes =
@@ -75,10 +81,12 @@ final class RetentionMonitor {
     }
   }
 
-  /**
-   * Returns whether recovery moves a segment to {@code damaged-N/}, newest first, since it follows
-   * one that has lost commits. Expiry would have removed that older segment before it.
-   */
+  private static boolean isInQuarantine(@Nullable Path path) {
+    return path != null
+        && QUARANTINED_PATH.matcher(SimulatedDisk.DIRECTORY.relativize(path).toString()).matches();
+  }
+
+  /** Recovery moves the successors of a segment that has lost commits to {@code damaged-N/}. */
   private static boolean followsLostCommits(Path segment, List<Path> files) {
     return files.stream()
         .filter(file -> hasSuffix(file, SEGMENT_SUFFIX) && file.compareTo(segment) < 0)
