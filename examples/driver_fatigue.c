@@ -179,7 +179,9 @@ static bool record_activity(State *state, uint32_t time, uint32_t meters, bool i
   int64_t until_next = index < state->span_count ? (int64_t)next->start_seconds - time : UINT32_MAX;
   if (since_previous <= MAX_MERGE_SECONDS && next[-1].is_driving == is_moving) {
     next[-1].end_seconds = time;
-    next[-1].end_meters = meters;
+    /* An odometer that passes the adjoining span's belongs to a report with a wrong time. */
+    bool passes_next = until_next <= MAX_MERGE_SECONDS && next[-1].end_meters <= next->start_meters && meters > next->start_meters;
+    if (!passes_next) next[-1].end_meters = meters;
     /* A span that adjoins one of its kind may have begun with wrong times, and so with their odometer. */
     if (get_gap_before(state, index - 1) <= MAX_MERGE_SECONDS && next[-2].is_driving == is_moving) {
       next[-1].start_meters = next[-2].end_meters;

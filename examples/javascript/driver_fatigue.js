@@ -109,7 +109,9 @@ function recordActivity(spans, time, meters, isDriving) {
   const untilNext = next ? next[START] - time : Infinity;
   if (sincePrevious <= MAX_MERGE_SECONDS && previous[IS_DRIVING] === isDriving) {
     previous[END] = time;
-    previous[END_METERS] = meters;
+    // An odometer that passes the adjoining span's belongs to a report with a wrong time.
+    const passesNext = untilNext <= MAX_MERGE_SECONDS && previous[END_METERS] <= next[START_METERS] && meters > next[START_METERS];
+    if (!passesNext) previous[END_METERS] = meters;
     if (getGapBefore(spans, index - 1) <= MAX_MERGE_SECONDS && spans[index - 2][IS_DRIVING] === isDriving) {
       previous[START_METERS] = spans[index - 2][END_METERS];
     }

@@ -487,12 +487,22 @@ class DetectorExamplesTest {
   }
 
   @Test
-  @ExpectedFailure(value = "fatigue-edge", message = "alerts of the trip")
   void wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt() throws Exception {
     Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(6).park(360, 60);
-    assertThat(getAlerts(DRIVER_FATIGUE, trip.shiftTime(451, 3, -2_774)))
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip.shiftTime(451, 3, -2_774)))
         .as("alerts of the trip")
         .hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(value = "fatigue-edge", message = "alerts with wrong times")
+  void wrongTimesFromJustBeforeASilentBreakDoNotEndIt() throws Exception {
+    Trip trip = new Trip(7 * REPORTS_PER_HOUR).sampleReports(6).remove(480, 110);
+    assertThat(getAlerts(DRIVER_FATIGUE, trip)).isEmpty();
+
+    assertThat(getAlerts(DRIVER_FATIGUE, trip.shiftTime(478, 2, 1_500)))
+        .as("alerts with wrong times")
+        .isEmpty();
   }
 
   @Test

@@ -78,7 +78,11 @@ final class FatigueSpansModel {
     if (previous != null
         && previous.isDriving == isDriving
         && reading.seconds - previous.end.seconds <= MAX_MERGE_SECONDS) {
-      previous.end = reading;
+      boolean passesNext =
+          next != null
+              && next.start.seconds - reading.seconds <= MAX_MERGE_SECONDS
+              && isBetween(previous.end.meters, next.start.meters, reading.meters - 1);
+      previous.end = passesNext ? new Reading(reading.seconds, previous.end.meters) : reading;
       if (getGapAfter(index - 2) <= MAX_MERGE_SECONDS
           && spans.get(index - 2).isDriving == isDriving) {
         previous.start = new Reading(previous.start.seconds, spans.get(index - 2).end.meters);
