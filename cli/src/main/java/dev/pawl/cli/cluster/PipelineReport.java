@@ -48,7 +48,7 @@ final class PipelineReport {
       return PawlClient.await(replies);
     } catch (PawlException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT
- || !String.valueOf(e.getMessage()).contains("unknown kind of Request")) {
+          || !String.valueOf(e.getMessage()).contains("unknown kind of Request")) {
         throw e;
       }
       throw new PawlException(

@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.Frames;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
 import java.util.ArrayList;
@@ -69,11 +70,22 @@ final class Cluster {
 
   /** Returns the status of each replica that believes it leads. */
   List<ReplicaStatus> getLeaderStatuses() {
+    return streamReplicaStatuses().filter(status -> status.role() == Role.LEADER).toList();
+  }
+
+  /** Returns the highest history epoch of a running replica of the catalog. */
+  long getCatalogEpoch() {
+    return streamReplicaStatuses()
+        .filter(status -> status.groupId() == Frames.CATALOG_GROUP)
+        .mapToLong(ReplicaStatus::getHistoryEpoch)
+        .max()
+        .orElse(0);
+  }
+
+  private Stream<ReplicaStatus> streamReplicaStatuses() {
     return machines.stream()
         .flatMap(machine -> Stream.ofNullable(machine.findProcess()))
-        .flatMap(process -> process.getReplicaStatuses().stream())
-        .filter(status -> status.role() == Role.LEADER)
-        .toList();
+        .flatMap(process -> process.getReplicaStatuses().stream());
   }
 
   /** Checks and traces the replicas of every running node. */

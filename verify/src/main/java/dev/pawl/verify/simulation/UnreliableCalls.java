@@ -2,12 +2,14 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.client.Call;
 import dev.pawl.client.CallEnvironment;
+import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.engine.state.ChangeResults;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.WireWriter;
 import java.time.Duration;
@@ -117,7 +119,7 @@ final class UnreliableCalls implements CallEnvironment {
 
           @Override
           public void onFailure(Failure failure) {
-            checkExpiry(failure);
+            checkExpiry(failure, encoder);
             // Any other refusal is about one copy, of which a connection delivers no second.
             if (failure.isFinal() || failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
               duplicateSometimes(encoder);
@@ -127,14 +129,23 @@ final class UnreliableCalls implements CallEnvironment {
         });
   }
 
-  private void checkExpiry(Failure failure) {
+  private void checkExpiry(Failure failure, LongFunction<byte[]> encoder) {
     Invariant.NO_UNEXPECTED_ERROR.require(
         !failure.message().equals(ChangeId.createExpiredFailure().message())
-            || cluster.getChangeCount(groupId) > MIN_REMEMBERED_CHANGE_COUNT,
+            || cluster.getChangeCount(groupId) > MIN_REMEMBERED_CHANGE_COUNT
+            || precedesCatalogEpoch(encoder.apply(0)),
         "group %d answered %s after only %d changes",
         groupId,
         failure,
         cluster.getChangeCount(groupId));
+  }
+
+  /** A history epoch may begin with a fetched copy of the catalog, which has no results. */
+  private boolean precedesCatalogEpoch(byte[] frame) {
+    ChangeId changeId = Frames.decodeRequest(frame, Principal.OPERATOR).changeId();
+    return groupId == Frames.CATALOG_GROUP
+        && changeId != null
+        && EpochStart.getEpochOfVersion(changeId.position()) < cluster.getCatalogEpoch();
   }
 
   private void duplicateSometimes(LongFunction<byte[]> encoder) {

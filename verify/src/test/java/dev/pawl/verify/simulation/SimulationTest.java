@@ -28,7 +28,9 @@ class SimulationTest {
   }
 
   static LongStream getDataLossSeeds() {
-    return LongStream.rangeClosed(1, DATA_LOSS_SEED_COUNT);
+    // In the last two, a change is retried after the catalog has adopted a fetched copy.
+    return LongStream.concat(
+        LongStream.rangeClosed(1, DATA_LOSS_SEED_COUNT), LongStream.of(3_070_139, 3_090_223));
   }
 
   @ParameterizedTest
