@@ -545,6 +545,8 @@ class DataLossTest {
     Stream.of(1, 2, 3)
         .filter(id -> id != leaderId)
         .forEach(id -> cluster.events.schedule(300_000, () -> cluster.cutDirection(leaderId, id)));
+    // A successor's entries must not reach it, since they would overwrite the removal.
+    cluster.events.schedule(50_000_000, () -> cluster.isolate(List.of(leaderId)));
     return leaderId;
   }
 
@@ -747,6 +749,43 @@ class DataLossTest {
         .isNotIn(lostIds);
   }
 
+  @Test
+  @ExpectedFailure(value = "C6", message = "binary of the confirmed version number")
+  void unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber() {
+    // A deploy first commits a hold of its stream, so only some delays leave it on the leader
+    // alone.
+    for (long delayNanos = 0; delayNanos <= 20_000_000; delayNanos += 500_000) {
+      checkVersionNumberAfterAnInterruptedDeploy(delayNanos);
+    }
+  }
+
+  /** The leader's frames stop reaching its peers {@code delayNanos} after it gets the deploy. */
+  private void checkVersionNumberAfterAnInterruptedDeploy(long delayNanos) {
+    createCluster(3, 1);
+    deploy("kept");
+    cluster.events.runFor(1_000);
+    int survivorId = cluster.getCatalogLeaderId();
+    ChangeId changeId = cluster.beginChange();
+    List<Integer> lostIds = Stream.of(1, 2, 3).filter(id -> id != survivorId).toList();
+    lostIds.forEach(
+        id -> cluster.events.schedule(delayNanos, () -> cluster.cutDirection(survivorId, id)));
+    DeployModule unreplicated = new DeployModule("acme", "kept", "m", compileNextBinary(), false);
+    var _ = cluster.submitChange(survivorId, Principal.OPERATOR, unreplicated, changeId);
+    cluster.events.runFor(100);
+    cluster.kill(survivorId);
+    cluster.heal();
+    ModuleDefinition.Version confirmed = deploy("kept").getCurrentVersion();
+
+    wipeAndStart(lostIds, survivorId);
+    runPrintedCommand(survivorId);
+
+    ModuleDefinition module =
+        cluster.callCatalog(new DescribeStream("acme", "kept")).modules().getFirst();
+    assertThat(module.findVersion(confirmed.number()).orElse(confirmed).sha256())
+        .as("binary of the confirmed version number, with a delay of %d ns", delayNanos)
+        .isEqualTo(confirmed.sha256());
+  }
+
   /** Accepts the loss of everything but {@code disk}, which is a copy of that of node 3. */
   private void continueFromDisk(SimulatedDisk.Copy disk) {
     cluster.kill(3);
@@ -817,18 +856,16 @@ class DataLossTest {
   }
 
   private ModuleDefinition deploy(String stream) {
-    String text =
+    cluster.callCatalog(new DeployModule("acme", stream, "m", compileNextBinary(), false));
+    return cluster.callCatalog(new DescribeStream("acme", stream)).modules().getFirst();
+  }
+
+  private byte[] compileNextBinary() {
+    return TestCluster.compile(
         """
         (module (memory (export "memory") 1) (data (i32.const 0) "%d") (func (export "on_message")))
         """
-            .formatted(++lastBinaryIndex);
-    try {
-      byte[] wasm = WatCompiler.compile(text);
-      cluster.callCatalog(new DeployModule("acme", stream, "m", wasm, false));
-      return cluster.callCatalog(new DescribeStream("acme", stream)).modules().getFirst();
-    } catch (InvalidModuleException e) {
-      throw new AssertionError(e);
-    }
+            .formatted(++lastBinaryIndex));
   }
 
   private static void assertAllAbove(List<Long> counters, List<Long> earlierCounters) {
