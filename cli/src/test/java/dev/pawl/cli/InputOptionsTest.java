@@ -245,6 +245,20 @@ class InputOptionsTest {
   }
 
   @Test
+  @ExpectedFailure(value = "clients10/02", message = "error for the second header")
+  void refusesASecondHeaderThatRenamesTheKeyAndKeepsOneName() {
+    String input = "id,speed,fuel\na,41,200\nliters,speed,vehicle\n";
+    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
+        .as("error for the second header")
+        .isNotNull();
+  }
+
+  @Test
+  void rowWithoutNumbersMayContainTheNameOfAColumnBelowANumber() throws IOException {
+    assertThat(readAll("id,timeout,fuel\na,41,200\nb,timeout,unknown\n", KEY_FIELD)).hasSize(2);
+  }
+
+  @Test
   void refusesASecondHeaderWithANewNumericName() {
     for (String header : List.of("name,id,2025", "ID,Name,2025")) {
       assertThat(

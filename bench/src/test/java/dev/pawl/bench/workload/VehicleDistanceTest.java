@@ -175,6 +175,20 @@ class VehicleDistanceTest {
   }
 
   @Test
+  @ExpectedFailure(value = "clients10/01", message = "distance with the backlog")
+  void backlogThatStartsWithAPauseIsInserted() throws Exception {
+    List<String> payloads = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      payloads.add(
+          "{\"timestamp\":%d,\"latitude\":0,\"longitude\":%s}"
+              .formatted(1_709_250_000 + 20 * index + (index < 10 ? 0 : 1_800), 8 + index * 0.002));
+    }
+    String expected = run(payloads).getLast();
+    Collections.rotate(payloads.subList(10, 51), 1);
+    assertThat(run(payloads).getLast()).as("distance with the backlog").isEqualTo(expected);
+  }
+
+  @Test
   void backlogRightAfterParkingIsInserted() throws Exception {
     assertTripMeters(
         0,
