@@ -286,6 +286,10 @@ public final class ReplicaHost {
     return context.overrides.isExcluded(nodeId);
   }
 
+  public boolean hasSentFrameWithin(int nodeId, long durationMillis) {
+    return context.peers.hasSentFrameWithin(nodeId, durationMillis);
+  }
+
   public boolean isLeader(int groupId) {
     return getGroup(groupId).getLeader() != null;
   }

@@ -3,6 +3,7 @@ package dev.pawl.control.node;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
+import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.ApplyOverride;
@@ -39,6 +40,9 @@ public final class OverrideService {
   private static final Logger LOG = LoggerFactory.getLogger(OverrideService.class);
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
+  /** A node that has sent a frame within this time is running, even if it does not answer. */
+  private static final long MIN_SILENCE_MILLIS = 1_000;
+
   /** Overrides in quick succession wait for the clock, so that epochs do not run ahead of it. */
   private static final long MAX_CLOCK_WAIT_SECONDS = 5;
 
@@ -53,6 +57,7 @@ public final class OverrideService {
   private final ReplicaHost catalogHost;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
+  private final Timers timers;
   private final Clock clock;
 
   public OverrideService(
@@ -64,6 +69,7 @@ public final class OverrideService {
       ReplicaHost catalogHost,
       PartitionLoops loops,
       PeerMessenger peers,
+      Timers timers,
       Clock clock) {
     this.nodeId = nodeId;
     this.identities = identities;
@@ -73,6 +79,7 @@ public final class OverrideService {
     this.catalogHost = catalogHost;
     this.loops = loops;
     this.peers = peers;
+    this.timers = timers;
     this.clock = clock;
   }
 
@@ -91,11 +98,28 @@ public final class OverrideService {
         throw new PawlException(ErrorCode.NOT_FOUND, "node " + namedId + " is not in the cluster");
       }
     }
-    peers.callAll(
-        memberIds,
-        new GetNodeStatus(),
-        CALL_TIMEOUT_MILLIS,
-        statuses -> sendOverride(responder, request, statuses));
+    Runnable pollNodes =
+        () ->
+            peers.callAll(
+                memberIds,
+                new GetNodeStatus(),
+                CALL_TIMEOUT_MILLIS,
+                statuses -> sendOverride(responder, request, statuses));
+    if (listRecentSenders(request).isEmpty()) {
+      pollNodes.run();
+    } else {
+      // The last frames of a node that has just stopped must not cause a refusal.
+      timers.schedule(MIN_SILENCE_MILLIS * 3 / 2, pollNodes);
+    }
+  }
+
+  /** A node's next frame ends its exclusion, which is all that a plain override does. */
+  private List<Integer> listRecentSenders(ProceedWithout request) {
+    return request.acceptsDataLoss()
+        ? List.of()
+        : request.nodeIds().stream()
+            .filter(id -> catalogHost.hasSentFrameWithin(id, MIN_SILENCE_MILLIS))
+            .toList();
   }
 
   /** A process that has started since the command may have lost data that it did not cover. */
@@ -164,6 +188,14 @@ public final class OverrideService {
     String refusal = new OverrideChecks(request, statuses).findRefusal(catalogCopy.getCatalog());
     if (refusal != null) {
       responder.fail(ErrorCode.INVALID_ARGUMENT, refusal);
+      return;
+    }
+    List<Integer> senderIds = listRecentSenders(request);
+    if (!senderIds.isEmpty()) {
+      responder.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          "nodes %s do not answer node %d, but still send to it; check their certificates and the network, or stop them and run the command again"
+              .formatted(senderIds, nodeId));
       return;
     }
     long knownEpoch =

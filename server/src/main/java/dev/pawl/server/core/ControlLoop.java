@@ -185,6 +185,7 @@ final class ControlLoop implements NodeLoop {
                 host,
                 partitionLoops,
                 peers,
+                timers,
                 environment.getClock()),
             new TrafficReader(partitionLoops, environment.getClock()));
     reporter = new Reporter(catalogCopy, partitionLoops, resources.storage(), peers, timers);

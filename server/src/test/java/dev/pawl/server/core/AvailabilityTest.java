@@ -380,17 +380,27 @@ class AvailabilityTest {
   }
 
   @Test
-  @ExpectedFailure(value = "loss9/02", message = "leaders after the override")
-  void overrideEndsTheWaitForARunningNodeWithAnExpiredCertificate() {
+  @ExpectedFailure(value = "loss9/02", message = "leaders after the crash")
+  void groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate() {
     TestCluster cluster = crashNode1BesideAnExpiredCertificate();
 
-    cluster.callNode(2, new ProceedWithout(3, false));
     cluster.events.runFor(20_000);
 
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
         .isNotEmpty()
-        .as("leaders after the override")
+        .as("leaders after the crash")
         .doesNotContain(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void overrideIsRefusedForARunningNodeWithAnExpiredCertificate(int commandNodeId) {
+    TestCluster cluster = crashNode1BesideAnExpiredCertificate();
+
+    TestCluster.assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "still send to it",
+        () -> cluster.callNode(commandNodeId, new ProceedWithout(3, false)));
   }
 
   @Test
