@@ -15,6 +15,7 @@ import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
@@ -477,6 +478,45 @@ class DataLossTest {
     assertThat(cluster.callCatalog(new ListStreams(null)).streams())
         .as("streams after the loss")
         .hasSize(1);
+  }
+
+  @Test
+  void changeThatTheSurvivorHasLoggedCanBeRetriedAfterTheLoss() {
+    assertThat(retryChangeAfterLoss(false).name()).isEqualTo("retried");
+  }
+
+  @Test
+  void changeThatTheSurvivorHasOnlyFetchedExpiresAfterTheLoss() {
+    assertFails(ErrorCode.CHANGE_EXPIRED, "remembered", () -> retryChangeAfterLoss(true));
+  }
+
+  @Test
+  void changeThatTheSurvivorNeverReceivedAppliesAfterTheLoss() {
+    createCluster(3, 1);
+    ChangeId changeId = cluster.beginChange();
+    wipeAndStart(List.of(1, 2));
+    runPrintedCommand(3);
+
+    assertThat(cluster.attemptChange(new CreateTenant("late"), changeId).name()).isEqualTo("late");
+  }
+
+  /** A survivor that is cut off from the catalog's leader fetches a copy, which has no results. */
+  private Tenant retryChangeAfterLoss(boolean isSurvivorCutOff) {
+    createCluster(3, 1);
+    int leaderId = cluster.getCatalogLeaderId();
+    int survivorId = leaderId % 3 + 1;
+    ChangeId changeId = cluster.beginChange();
+    CreateTenant change = new CreateTenant("retried");
+    if (isSurvivorCutOff) {
+      cluster.cutLink(leaderId, survivorId);
+    }
+    cluster.await(cluster.submitChange(leaderId, Principal.OPERATOR, change, changeId));
+    cluster.events.runFor(5_000);
+    wipeAndStart(Stream.of(1, 2, 3).filter(id -> id != survivorId).toList());
+    cluster.heal();
+    runPrintedCommand(survivorId);
+
+    return cluster.attemptChange(change, changeId);
   }
 
   /** The leader is cut off before its followers' disks complete the write. */
