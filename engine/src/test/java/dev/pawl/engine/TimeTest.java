@@ -126,8 +126,8 @@ class TimeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 100})
-  void newLeaderHoldsTimersForTheOutageOfAStream(long handoverDelayMillis) {
+  @CsvSource({"0, false", "100, false", "0, true", "100, true"})
+  void newLeaderHoldsTimersForTheOutageOfAStream(long handoverDelayMillis, boolean isFlushed) {
     fixture.send(1, "reporting", REPORT);
     fixture.send(1, "silent", "timer 2 6000");
     var limit = new Quotas.Limit(Quotas.Kind.MESSAGES_PER_SECOND, 0);
@@ -140,6 +140,9 @@ class TimeTest {
     }
     fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT));
     fixture.advanceMillis(handoverDelayMillis);
+    if (isFlushed) {
+      fixture.flush();
+    }
 
     fixture.restart();
 
@@ -166,6 +169,44 @@ class TimeTest {
     fixture.promoteFollower();
 
     assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void flushAndRestartKeepTheHoldOfAPartition(long restartDelayMillis) {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    fixture.replica.hasCapacity = false;
+    fixture.runFor(8_000);
+    // The first entry of this term hides the outage from a replica that reads only the store.
+    fixture.restart();
+    fixture.replica.hasCapacity = true;
+    fixture.runFor(restartDelayMillis);
+    fixture.flush();
+
+    fixture.restart();
+
+    assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @Test
+  void flushAndRestartDoNotRepeatAFinishedHold() {
+    fixture.send(1, "k", "timer 1 20000");
+    fixture.changeCatalog(catalog -> catalog.setHeld(1, true));
+    fixture.submit(1, "other", "append a");
+    fixture.runFor(4_000);
+    fixture.changeCatalog(catalog -> catalog.setHeld(1, false));
+    fixture.replica.hasCapacity = false;
+    fixture.runFor(4_000);
+    fixture.replica.hasCapacity = true;
+    fixture.runFor(11_000);
+    fixture.send(2, "k", "append a");
+    fixture.flush();
+
+    fixture.restart();
+
+    fixture.runFor(1_100);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
   }
 
   @Test

@@ -1,14 +1,23 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.LogRecord;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outages that leaders have logged, so that a successor holds timers for them. A note is a
- * {@code NOTE_REVISION} whose id is one of the constants; older nodes ignore it. Notes are not
- * flushed, and affect no replicated state. A stream has at most one entry in each map.
+ * {@code NOTE_REVISION} whose id is one of the constants; older nodes ignore it. Notes affect no
+ * replicated state. A stream has at most one entry in each map.
+ *
+ * <p>Open outages and unfinished holds are flushed at the end of the partition's header. An older
+ * release ignores those bytes, and its next flush drops them.
+ *
+ * <pre>
+ * notes: | kind | stream id, or 0 | recorded time of the outage's start or the hold's end | ...
+ * </pre>
  */
 public final class OutageNotes {
   /** The leader does not commit. The note's own commit ends that outage. */
@@ -51,6 +60,43 @@ public final class OutageNotes {
         partitionHoldEndMillis = timeMillis + note.getValue();
       }
       default -> {}
+    }
+  }
+
+  /** Writes the notes that still matter at the recorded time {@code timeMillis}, if any. */
+  void writeTo(WireWriter writer, long timeMillis) {
+    startMillisByStreamId.forEach((id, millis) -> writeNote(writer, STREAM_OUTAGE, id, millis));
+    holdEndMillisByStreamId.forEach(
+        (id, millis) -> {
+          if (millis > timeMillis) {
+            writeNote(writer, STREAM_HOLD, id, millis);
+          }
+        });
+    if (partitionStartMillis != null) {
+      writeNote(writer, PARTITION_OUTAGE, 0, partitionStartMillis);
+    }
+    if (partitionHoldEndMillis > timeMillis) {
+      writeNote(writer, PARTITION_HOLD, 0, partitionHoldEndMillis);
+    }
+  }
+
+  private static void writeNote(WireWriter writer, int kind, int streamId, long millis) {
+    writer.writeVarint(kind).writeVarint(streamId).writeVarint(millis);
+  }
+
+  /** Reads all that remains in {@code reader}. */
+  void readFrom(WireReader reader) {
+    while (reader.hasRemaining()) {
+      int kind = reader.readCount();
+      int streamId = (int) reader.readVarint();
+      long millis = reader.readVarint();
+      switch (kind) {
+        case STREAM_OUTAGE -> startMillisByStreamId.put(streamId, millis);
+        case STREAM_HOLD -> holdEndMillisByStreamId.put(streamId, millis);
+        case PARTITION_OUTAGE -> partitionStartMillis = millis;
+        case PARTITION_HOLD -> partitionHoldEndMillis = millis;
+        default -> {}
+      }
     }
   }
 

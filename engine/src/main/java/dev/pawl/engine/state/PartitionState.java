@@ -22,10 +22,10 @@ import java.util.function.Consumer;
  *
  * <pre>
  * header: | format version u8 | position | term start position | time | catalog revision |
- *         | last sequence | elapsed time | lost positions | lost sequences |
+ *         | last sequence | elapsed time | lost positions | lost sequences | outage notes |
  * </pre>
  *
- * <p>Format 1 lacks the last three fields.
+ * <p>Format 1 lacks the last four fields. The {@link OutageNotes} usually take no bytes.
  */
 public final class PartitionState {
   private static final int FORMAT_VERSION = 2;
@@ -163,6 +163,7 @@ public final class PartitionState {
       elapsedMillis = reader.readVarint();
       lostPositions.readFrom(reader);
       lostSequences.readFrom(reader);
+      outageNotes.readFrom(reader);
     }
     storedPosition = position;
     collectedPosition = position;
@@ -219,6 +220,7 @@ public final class PartitionState {
     header.writeVarint(revision).writeVarint(retained.lastSequence).writeVarint(elapsedMillis);
     lostPositions.writeTo(header);
     lostSequences.writeTo(header);
+    outageNotes.writeTo(header, timeMillis);
     batch.put(Table.HEADER.createKey(0), header.toByteArray());
     rowKinds.forEach(kind -> kind.collectChanges(batch));
     collectedPosition = position;
