@@ -122,6 +122,27 @@ class InputOptionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b, \"x, y\"", "b, \"x,y\" ", "b, \", \"", "b, \"x \"\"1\"\", y\""})
+  void refusesARowThatIsSplitBetweenQuotes(String row) throws IOException {
+    String input = "id,a,b\na,1,2\n" + row + "\n";
+    assertThatThrownBy(() -> readAll(input, KEY_FIELD))
+        .hasMessageContainingAll("line 3", "quotes after a space");
+    assertThat(readAll(input, "--key-field", "id", "--quotes", "LITERAL")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,5\",7\"~b, \"x\", \"y\"",
+        "a, \"x,1~b,2,7\"",
+        "a, \"x\" y,7\"~b, \"x, \"y\"",
+        "a,\"\"\"x\",\"y\"\"\"~b,\"x, y\",z"
+      })
+  void acceptsQuotesThatEncloseNoSplitValue(String rows) throws IOException {
+    assertThat(readAll("id,a,b\n" + rows.replace('~', '\n'), KEY_FIELD)).hasSize(2);
+  }
+
   @Test
   void keyColumnMayDifferInCaseOnlyIfNoneMatchesExactly() throws IOException {
     assertThat(readAll("N;ID\n3;a\n", KEY_FIELD)).containsExactly("2 a {\"N\":\"3\",\"ID\":\"a\"}");

@@ -20,13 +20,29 @@ import org.jspecify.annotations.Nullable;
 final class CsvRecords {
   static final int MAX_RECORD_CHARS = 2 * Limits.MAX_PAYLOAD_BYTES;
 
-  private static final FieldModifier STRIP_UNQUOTED =
-      new FieldModifier() {
-        @Override
-        public String modify(long lineNumber, int fieldIndex, boolean isQuoted, String field) {
-          return isQuoted ? field : strip(field);
-        }
-      };
+  /** The parser ignores a quote after a space, so it splits {@code 3, "a, b"} into three fields. */
+  private static final class UnquotedStripper implements FieldModifier {
+    private long openQuoteLineNumber;
+    long splitValueLineNumber;
+
+    @Override
+    public String modify(long lineNumber, int fieldIndex, boolean isQuoted, String field) {
+      if (isQuoted) {
+        return field;
+      }
+      String text = field.strip();
+      if (text.endsWith("\"") && openQuoteLineNumber == lineNumber && hasUnpairedQuote(text)) {
+        splitValueLineNumber = lineNumber;
+      } else if (text.startsWith("\"") && hasUnpairedQuote(text)) {
+        openQuoteLineNumber = lineNumber;
+      }
+      return strip(text);
+    }
+
+    private static boolean hasUnpairedQuote(String text) {
+      return text.chars().filter(character -> character == '"').count() % 2 == 1;
+    }
+  }
 
   /** Remembers how the text ends. The parser asks for more only when it has used all it has. */
   private static final class EndTracker extends FilterReader {
@@ -53,13 +69,14 @@ final class CsvRecords {
 
   private final boolean mayGrow;
   private final EndTracker tracker;
+  private final UnquotedStripper unquotedStripper = new UnquotedStripper();
   private final Iterator<CsvRecord> records;
 
   CsvRecords(Reader input, char delimiter, CsvOptions options, boolean allowsUnclosedQuote) {
     tracker = new EndTracker(input);
     mayGrow = options.mayGrow() && !allowsUnclosedQuote;
     boolean areQuotesLiteral = options.quotes() == CsvOptions.Quotes.LITERAL;
-    FieldModifier stripper = areQuotesLiteral ? FieldModifiers.STRIP : STRIP_UNQUOTED;
+    FieldModifier stripper = areQuotesLiteral ? FieldModifiers.STRIP : unquotedStripper;
     records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
@@ -105,6 +122,11 @@ final class CsvRecords {
     return text.length() > 1 && text.startsWith("\"") && text.endsWith("\"")
         ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
         : text;
+  }
+
+  /** Returns whether {@code record}, the last one read, was split between a pair of quotes. */
+  boolean hasSplitValue(CsvRecord record) {
+    return unquotedStripper.splitValueLineNumber == record.getStartingLineNumber();
   }
 
   /** Returns whether the text ended in the record that was last read, with no line break. */

@@ -120,6 +120,11 @@ public final class CsvRowReader implements RowReader {
       throw createTotalRowError();
     }
     requireNoEnclosedRows(record);
+    if (records.hasSplitValue(record)) {
+      throw builder.createError(
+          "quotes after a space cannot enclose a delimiter; delete the space before the opening"
+              + " quote, or pass --quotes literal if quotes are part of the values");
+    }
     return requireNonNull(columns).createRow(record);
   }
 
