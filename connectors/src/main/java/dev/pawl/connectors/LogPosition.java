@@ -9,7 +9,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 /**
  * Packs a Kafka leader epoch and an offset into a {@code long}, which serves as a Pawl sequence.
  * Positions rise along a log. A record that reuses an offset after a truncation was written by a
- * later leader, so its position is higher than that of every truncated record.
+ * later leader, so its position is higher than that of every truncated record. A single broker of
+ * Kafka 3 is an exception: see {@link PartitionLog#hasLostInCurrentEpoch}.
  *
  * <pre>
  * | 0 | leader epoch + 1, or 0 if unknown: 18 bits | offset: 45 bits |

@@ -10,6 +10,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,6 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
@@ -46,6 +50,9 @@ final class PartitionLog {
   private final KafkaCluster kafka;
   private final TopicPartition partition;
   private final Map<Integer, Boolean> presenceByEpoch = new HashMap<>();
+
+  /** The leader has had this position, or has given no usable answer if it is {@code NONE}. */
+  private long knownEnd;
 
   PartitionLog(KafkaCluster kafka, TopicPartition partition) {
     this.kafka = kafka;
@@ -141,6 +148,46 @@ final class PartitionLog {
     return epoch == LogPosition.NO_EPOCH
         ? position == 0 || fetchStartOffset() >= LogPosition.getOffset(position)
         : tryFetchEpochEnd(epoch).orElse(0) >= position;
+  }
+
+  /**
+   * Returns whether the log is known to end before {@code position} while that position's epoch is
+   * still current, so that new records get the positions of lost ones.
+   *
+   * <p>A high watermark can lag, and only names the current epoch. The end of an epoch is a log end
+   * offset, which is never below a record that a consumer has read, unless that record is lost.
+   */
+  boolean hasLostInCurrentEpoch(long position) {
+    knownEnd = tryFetchHighWatermark().orElse(LogPosition.NONE);
+    int epoch = LogPosition.getEpoch(position);
+    if (LogPosition.getEpoch(knownEnd) < epoch || epoch == LogPosition.NO_EPOCH) {
+      knownEnd = LogPosition.NONE; // The broker is a deposed leader, or the log has no epochs.
+    } else if (knownEnd < position) {
+      knownEnd = tryFetchEpochEnd(epoch).orElse(LogPosition.NONE);
+    }
+    return knownEnd < position;
+  }
+
+  /** Returns the end that {@link #hasLostInCurrentEpoch} last found, so callers can skip a call. */
+  long getKnownEnd() {
+    return knownEnd;
+  }
+
+  /** The result has the current epoch of the broker that answers, not that of the last record. */
+  private OptionalLong tryFetchHighWatermark() {
+    ListOffsetsOptions options =
+        new ListOffsetsOptions().timeoutMs(Math.toIntExact(ATTEMPT_TIMEOUT.toMillis()));
+    try (Admin admin = kafka.createAdmin()) {
+      ListOffsetsResultInfo end =
+          KafkaCluster.await(
+              admin
+                  .listOffsets(Map.of(partition, OffsetSpec.latest()), options)
+                  .partitionResult(partition));
+      return OptionalLong.of(
+          LogPosition.of(end.leaderEpoch().orElse(LogPosition.NO_EPOCH), end.offset()));
+    } catch (RetriableException _) {
+      return OptionalLong.empty();
+    }
   }
 
   /**

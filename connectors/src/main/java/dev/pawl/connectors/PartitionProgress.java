@@ -5,7 +5,9 @@ import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -36,6 +38,9 @@ final class PartitionProgress {
   /** Where each earlier leader epoch ended, latest first. */
   private final List<Long> epochEnds;
 
+  /** The end of each stream's marks that Kafka has lost. The log's growth would hide that loss. */
+  private final Map<Route, Long> lostMarkEndsByRoute = new HashMap<>();
+
   private long latestHistoryId;
 
   /** {@code firstHistoryListener} must store its checkpoint, which precedes the first send. */
@@ -59,7 +64,10 @@ final class PartitionProgress {
 
   /** Returns the name of the named sources that send this partition. */
   String getSourceName() {
-    TopicPartition partition = log.getPartition();
+    return getSourceName(group, log.getPartition());
+  }
+
+  private static String getSourceName(String group, TopicPartition partition) {
     return "kafka/%s/%s/%s".formatted(group, partition.topic(), partition.partition());
   }
 
@@ -116,9 +124,11 @@ final class PartitionProgress {
   /** Throws unless the {@code marks} of {@code route} agree with this partition's checkpoint. */
   void checkMarks(Route route, List<SourceMark> marks) {
     long highestOffset = -1;
+    long markEnd = 0;
     for (MarkedMessage mark : marks.stream().flatMap(it -> it.listMessages().stream()).toList()) {
       long offset = LogPosition.getOffset(mark.sequence());
       highestOffset = Math.max(highestOffset, offset);
+      markEnd = Math.max(markEnd, mark.sequence() + 1);
       if (mark.checksum() != getTopicChecksum()) {
         throw new PawlException(
             ErrorCode.SOURCE_MISMATCH,
@@ -133,6 +143,13 @@ final class PartitionProgress {
         && highestOffset + 1 < start.firstOffset()) {
       throw createExpiryError(group, log.getPartition(), highestOffset + 1, start.firstOffset());
     }
+    if (lostMarkEndsByRoute.getOrDefault(route, -1L) == markEnd
+        || (markEnd > Math.max(getReadPosition(), log.getKnownEnd())
+            && log.hasLostInCurrentEpoch(markEnd))) {
+      lostMarkEndsByRoute.put(route, markEnd);
+      throw createReusedOffsetsError(group, log.getPartition(), markEnd);
+    }
+    lostMarkEndsByRoute.remove(route);
     // Before any send, which would move a mark past the records that Pawl has lost.
     checkHistory(HistoryMonitor.computeHistoryId(marks));
   }
@@ -207,6 +224,9 @@ final class PartitionProgress {
     }
     long position = findSharedPosition(log, checkpoint, startOffset);
     if (position != checkpoint.position()) {
+      if (log.hasLostInCurrentEpoch(checkpoint.position())) {
+        throw createReusedOffsetsError(group, log.getPartition(), checkpoint.position());
+      }
       LOG.warn(
           "Kafka has replaced {} from offset {} on; Pawl keeps the effects of the lost records",
           log.getPartition(),
@@ -245,6 +265,22 @@ final class PartitionProgress {
     }
     throw log.createDivergenceError(
         "was truncated at an unknown offset", Math.max(startOffset, upperBoundOffset));
+  }
+
+  /** Reports that the marks may take new records before {@code endPosition} for duplicates. */
+  private static PawlException createReusedOffsetsError(
+      String group, TopicPartition partition, long endPosition) {
+    return new PawlException(
+        ErrorCode.SOURCE_MISMATCH,
+        ("Kafka partition %s has lost records before offset %d without a new leader epoch, so new"
+                + " records at their offsets would be skipped; before a restart, reset that"
+                + " partition's offset of group '%s' to the first new record and remove the source %s"
+                + " with 'pawl source delete', as \"Reused offsets\" in docs/kafka.md describes")
+            .formatted(
+                partition,
+                LogPosition.getOffset(endPosition),
+                group,
+                getSourceName(group, partition)));
   }
 
   /** Reports that the offsets from {@code offset} up to {@code startOffset} may be unapplied. */
