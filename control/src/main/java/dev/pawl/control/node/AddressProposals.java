@@ -35,6 +35,7 @@ public final class AddressProposals {
 
   public MissingAddresses propose(ProposeNodeAddress request) {
     ClusterIdentity stored = identities.findStoredIdentity();
+    identities.requireNotRemoved();
     if (stored == null || !stored.hasNode(request.nodeId())) {
       throw new PawlException(
           ErrorCode.NOT_FOUND, "node " + request.nodeId() + " is not in the cluster");

@@ -170,6 +170,7 @@ public final class Formation {
   public void onInvitation(ClusterIdentity invited) {
     ClusterIdentity stored = identities.findStoredIdentity();
     if (stored != null
+        && !identities.isRemoved()
         && invited.clusterId() == stored.clusterId()
         && invited.addressRevision() > stored.addressRevision()) {
       adoptAddresses(

@@ -167,6 +167,33 @@ public final class IdentityStore {
     }
   }
 
+  /** Returns whether this node has learned of its own removal from the cluster. */
+  boolean isRemoved() {
+    return storedIdentity != null && !storedIdentity.hasNode(nodeId);
+  }
+
+  /** Throws {@link ErrorCode#NOT_FOUND} if this node has learned of its own removal. */
+  void requireNotRemoved() {
+    if (isRemoved()) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND, "node " + nodeId + " was removed, so it accepts no addresses");
+    }
+  }
+
+  /**
+   * Throws {@link ErrorCode#NOT_INITIALIZED} if this node was removed, and runs at another address
+   * than it had then. Its identity lacks that address, so it is read from {@code catalog}.
+   */
+  public void requireNoMoveAfterRemoval(Catalog catalog) {
+    NodeRow self = catalog.findNode(nodeId);
+    if (isRemoved() && (self == null || !self.spec().address().equals(address))) {
+      throw new PawlException(
+          ErrorCode.NOT_INITIALIZED,
+          "node %d was removed, and its cluster has not registered %s for it; stop this process"
+              .formatted(nodeId, address));
+    }
+  }
+
   /** Returns the routing of {@code catalog}, whose addresses may be older than this node's. */
   public Routing createRouting(Catalog catalog) {
     Routing routing = catalog.createRouting();

@@ -82,6 +82,11 @@ final class NodeRequestRouter {
         || request instanceof PreloadModule) {
       requirePeer(responder);
     }
+    if (request instanceof GetRouting
+        || request instanceof GetClusterStatus
+        || request instanceof ProceedWithout) {
+      identities.requireNoMoveAfterRemoval(catalogCopy.getCatalog());
+    }
     if (catalogCopy.isIsolated()
         && !(request instanceof Ping)
         && responder.session().findTokenId() != null) {

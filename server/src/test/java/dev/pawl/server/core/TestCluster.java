@@ -53,6 +53,9 @@ final class TestCluster {
   final Map<Integer, Integer> maxClusterVersionsByNode = new HashMap<>();
   final Map<Integer, String> zonesByNode = new HashMap<>();
 
+  /** The addresses at which nodes start, where they differ from those of {@link #getSpec}. */
+  final Map<Integer, String> addressesByNode = new HashMap<>();
+
   /** How long each task takes on a node's one background thread. */
   long backgroundTaskNanos;
 
@@ -76,7 +79,10 @@ final class TestCluster {
   }
 
   NodeSpec getSpecWithZone(int nodeId) {
-    return new NodeSpec(nodeId, getSpec(nodeId).address(), zonesByNode.getOrDefault(nodeId, ""));
+    return new NodeSpec(
+        nodeId,
+        addressesByNode.getOrDefault(nodeId, getSpec(nodeId).address()),
+        zonesByNode.getOrDefault(nodeId, ""));
   }
 
   static InitCluster createInit(int partitionCount, int... nodeIds) {

@@ -34,6 +34,7 @@ final class TestProcess implements NodeEnvironment {
 
   private final TestCluster cluster;
   private final int nodeId;
+  private final String address;
   private final Map<Integer, String> addressesByPeer = new HashMap<>();
   private final int loopCount;
   private boolean isRunning = true;
@@ -43,6 +44,7 @@ final class TestProcess implements NodeEnvironment {
   TestProcess(TestCluster cluster, NodeSpec spec, int loopCount, SimulatedDisk disk) {
     this.cluster = cluster;
     this.nodeId = spec.id();
+    this.address = spec.address();
     this.loopCount = loopCount;
     List<LoopResources> loops = new ArrayList<>();
     for (int index = 0; index < loopCount; index++) {
@@ -168,7 +170,7 @@ final class TestProcess implements NodeEnvironment {
       TestProcess peer = cluster.findProcess(peerId);
       if (peer != null
           && cluster.isConnected(nodeId, peerId)
-          && TestCluster.getSpec(peerId).address().equals(addressesByPeer.get(peerId))) {
+          && peer.address.equals(addressesByPeer.get(peerId))) {
         long clusterId = node.getClusterId();
         cluster.events.schedule(
             NETWORK_DELAY_NANOS, () -> peer.node.onPeerFrame(index, nodeId, clusterId, frame));
