@@ -33,6 +33,11 @@ public final class AddressProposals {
     this.formation = formation;
   }
 
+  /** Returns whether proposals have replaced all addresses between the two identities. */
+  static boolean hasClusterMoved(ClusterIdentity older, ClusterIdentity newer) {
+    return newer.addressRevision() / REVISION_STEP > older.addressRevision() / REVISION_STEP;
+  }
+
   public MissingAddresses propose(ProposeNodeAddress request) {
     ClusterIdentity stored = identities.findStoredIdentity();
     identities.requireNotRemoved();

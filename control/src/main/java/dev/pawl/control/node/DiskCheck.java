@@ -22,6 +22,7 @@ final class DiskCheck {
   private static final long TICK_MILLIS = 100;
   private static final long CALL_TIMEOUT_MILLIS = 1_000;
 
+  private final IdentityStore identities;
   private final ReplicaHost catalogHost;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
@@ -37,6 +38,7 @@ final class DiskCheck {
   private boolean isFinished;
 
   DiskCheck(
+      IdentityStore identities,
       ReplicaHost catalogHost,
       PartitionLoops loops,
       PeerMessenger peers,
@@ -44,6 +46,7 @@ final class DiskCheck {
       Consumer<NodeStatus> onWitnessStatus,
       Runnable onEvidenceDurable) {
     this.onEvidenceDurable = onEvidenceDurable;
+    this.identities = identities;
     this.catalogHost = catalogHost;
     this.loops = loops;
     this.peers = peers;
@@ -78,9 +81,10 @@ final class DiskCheck {
     return isFinished || answeredIds.contains(witnessId);
   }
 
+  /** A node at an unregistered address may be a copy, so its check stays pending until it joins. */
   private void askWitnesses() {
     for (int witnessId : getSilentIds()) {
-      if (pendingIds.add(witnessId)) {
+      if (identities.findIdentity() != null && pendingIds.add(witnessId)) {
         peers.call(
             witnessId,
             Frames.NO_GROUP,

@@ -105,6 +105,7 @@ public final class DiskMarks {
     hasStartedEmpty = identities.findStoredIdentity() == null;
     check =
         new DiskCheck(
+            identities,
             catalogHost,
             loops,
             peers,

@@ -1,5 +1,7 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.placement.Candidate;
 import dev.pawl.control.placement.VoterPlanner;
 import dev.pawl.control.rpc.ClusterIdentity;
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +57,7 @@ public final class Formation {
 
   private final int nodeId;
   private final IdentityStore identities;
+  private final CatalogCopy catalogCopy;
   private final ReplicaHost host;
   private final PeerMessenger peers;
   private final Timers timers;
@@ -69,12 +73,14 @@ public final class Formation {
   public Formation(
       int nodeId,
       IdentityStore identities,
+      CatalogCopy catalogCopy,
       ReplicaHost host,
       PeerMessenger peers,
       Timers timers,
       RandomGenerator random) {
     this.nodeId = nodeId;
     this.identities = identities;
+    this.catalogCopy = catalogCopy;
     this.host = host;
     this.peers = peers;
     this.timers = timers;
@@ -163,16 +169,30 @@ public final class Formation {
   public void invite(int peerId) {
     if (peerId != nodeId) {
       ClusterIdentity identity = identities.getIdentity().withNodes(getKnownNodes());
-      peers.send(peerId, new ControlMessage.Invitation(identity));
+      peers.send(peerId, new ControlMessage.Invitation(identity, getRemovedNodeIds(identity)));
     }
   }
 
-  public void onInvitation(ClusterIdentity invited) {
+  /** After a restart, the catalog's copy may lack a removal that {@code identity} has. */
+  private List<Integer> getRemovedNodeIds(ClusterIdentity identity) {
+    Catalog catalog = catalogCopy.getCatalog();
+    return Stream.concat(catalog.getNodes().stream(), catalog.getRemovedNodes().stream())
+        .map(NodeRow::getId)
+        .filter(id -> !identity.hasNode(id))
+        .toList();
+  }
+
+  public void onInvitation(ControlMessage.Invitation invitation) {
+    ClusterIdentity invited = invitation.identity();
     ClusterIdentity stored = identities.findStoredIdentity();
     if (stored != null
         && !identities.isRemoved()
         && invited.clusterId() == stored.clusterId()
         && invited.addressRevision() > stored.addressRevision()) {
+      if (AddressProposals.hasClusterMoved(stored, invited)
+          && !replacesAllAddresses(invitation, stored)) {
+        return;
+      }
       adoptAddresses(
           stored.withAddresses(
               node -> invited.getAddress(node.id(), node.address()), invited.addressRevision()));
@@ -202,6 +222,20 @@ public final class Formation {
       }
       identities.save(invited, this::openCatalog);
     }
+  }
+
+  /**
+   * Returns whether {@code invitation} has this process's address, and one for every other node of
+   * {@code stored} that is still a member. With one old address left, a copy reaches the original.
+   */
+  private boolean replacesAllAddresses(
+      ControlMessage.Invitation invitation, ClusterIdentity stored) {
+    ClusterIdentity invited = invitation.identity();
+    return invited.hasNode(nodeId)
+        && identities.hasOwnAddress(invited)
+        && stored.nodes().stream()
+            .map(NodeSpec::id)
+            .allMatch(id -> invited.hasNode(id) || invitation.removedNodeIds().contains(id));
   }
 
   /** Returns the cluster's nodes, and those that an outdated copy of the catalog may lack. */

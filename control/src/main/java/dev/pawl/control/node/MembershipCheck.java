@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms the catalog's membership when most of its voters have restarted, on the control loop.
@@ -200,7 +201,7 @@ public final class MembershipCheck {
     ClusterIdentity identity = identities.findIdentity();
     if (catalog.getVersion() > view.catalogVersion()) {
       view =
-          new MembershipView(view.settled(), catalog.getVersion(), getHosts(catalog))
+          new MembershipView(view.settled(), catalog.getVersion(), getHosts(catalog, identity))
               .withSettled(catalog.getAssignment(CATALOG_GROUP).getSettledMembership());
     } else if (view.catalogVersion() == 0 && identity != null) {
       view = new MembershipView(view.settled(), 0, identity.nodes());
@@ -227,13 +228,21 @@ public final class MembershipCheck {
     }
   }
 
-  /** Omits nodes with no replica, so that a dead node that has been replaced delays no restart. */
-  private static List<NodeSpec> getHosts(Catalog catalog) {
+  /**
+   * Omits nodes with no replica, so that a dead node that has been replaced delays no restart. In a
+   * cluster that has moved, only {@code identity} has the new addresses until there is a leader.
+   */
+  private static List<NodeSpec> getHosts(Catalog catalog, @Nullable ClusterIdentity identity) {
     Set<Integer> hostIds =
         catalog.getAssignments().stream()
             .flatMap(assignment -> assignment.getHostIds().stream())
             .collect(Collectors.toSet());
     return catalog.getNodes().stream()
+        .map(
+            node ->
+                identity == null
+                    ? node
+                    : node.withAddress(identity.getAddress(node.getId(), node.spec().address())))
         .map(NodeRow::spec)
         .filter(node -> hostIds.contains(node.id()))
         .toList();

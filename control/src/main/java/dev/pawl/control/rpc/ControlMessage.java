@@ -15,8 +15,13 @@ public sealed interface ControlMessage {
   /** Carries an encoded call or reply through a third node, between two that have no link. */
   record Relay(int originId, int targetId, byte[] message) implements ControlMessage {}
 
-  /** Makes a listed node that has no cluster join this one, and gives any other its addresses. */
-  record Invitation(ClusterIdentity identity) implements ControlMessage {}
+  /**
+   * Makes a listed node that has no cluster join this one, and gives any other its addresses.
+   *
+   * @param removedNodeIds the nodes that {@code identity} lacks because they were removed. It may
+   *     lack others because the sender has not learned of them
+   */
+  record Invitation(ClusterIdentity identity, List<Integer> removedNodeIds) implements ControlMessage {}
 
   /**
    * A node's heartbeat to the controller.

@@ -51,7 +51,7 @@ public final class PeerMessenger {
 
     void onCall(int fromNodeId, String fromAddress, ClientSession session, byte[] frame);
 
-    void onInvitation(ClusterIdentity identity);
+    void onInvitation(ControlMessage.Invitation invitation);
 
     void onReport(int fromNodeId, ControlMessage.Report report);
 
@@ -256,7 +256,7 @@ public final class PeerMessenger {
               requireHeader(frame));
       case ControlMessage.Relay relay -> onRelay(fromNodeId, relay);
       case ControlMessage.Reply(byte[] frame) -> onReply(fromNodeId, requireHeader(frame));
-      case ControlMessage.Invitation(ClusterIdentity identity) -> handler.onInvitation(identity);
+      case ControlMessage.Invitation invitation -> handler.onInvitation(invitation);
       case ControlMessage.Report report -> handler.onReport(fromNodeId, report);
       case ControlMessage.MembershipRequest request ->
           handler.onMembershipRequest(fromNodeId, request);

@@ -132,7 +132,7 @@ final class ControlLoop implements NodeLoop {
     overrides = new OverrideStore(resources.storage());
     catalogCopy = new CatalogCopy(self.id(), peers, timers, this::onCatalogChanged);
     fetcher = new CatalogFetcher(self.id(), identities, catalogCopy, peers, timers);
-    formation = new Formation(self.id(), identities, host, peers, timers, random);
+    formation = new Formation(self.id(), identities, catalogCopy, host, peers, timers, random);
     fence = new EpochFence(catalogCopy);
     membershipCheck =
         new MembershipCheck(self, identities, catalogCopy, fence, host, peers, resources.storage());
@@ -511,8 +511,8 @@ final class ControlLoop implements NodeLoop {
     }
 
     @Override
-    public void onInvitation(ClusterIdentity identity) {
-      formation.onInvitation(identity);
+    public void onInvitation(ControlMessage.Invitation invitation) {
+      formation.onInvitation(invitation);
     }
 
     @Override
