@@ -5,4 +5,4 @@
 - **Cause.** The disk check, new since build b222fc28, asked the witnesses of the stored identity at the addresses in `peers`.
 - **Fix.** The check asks no witness until the node's address is registered. It is pending until then, so an old disk is detected as at any other start.
 - **Cost and limits.** None known.
-- **Test.** `CopiedClusterTest.movedNodeContactsNoPeerUntilItsAddressIsRegistered`.
+- **Test.** `CopiedClusterTest.movedNodeContactsNoPeerUntilItsAddressIsRegistered`. `oldDisksAreDetectedAfterTheClusterHasMoved` guards the detection.

@@ -21,7 +21,8 @@ public sealed interface ControlMessage {
    * @param removedNodeIds the nodes that {@code identity} lacks because they were removed. It may
    *     lack others because the sender has not learned of them
    */
-  record Invitation(ClusterIdentity identity, List<Integer> removedNodeIds) implements ControlMessage {}
+  record Invitation(ClusterIdentity identity, List<Integer> removedNodeIds)
+      implements ControlMessage {}
 
   /**
    * A node's heartbeat to the controller.

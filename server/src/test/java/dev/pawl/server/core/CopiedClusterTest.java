@@ -4,8 +4,10 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
+import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -14,6 +16,7 @@ import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
+import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +108,30 @@ class CopiedClusterTest {
     assertThat(cluster.findProcess(3).contactedPeerIds).isEmpty();
     cluster.callCatalog(new SetNodeAddress(3, getNewAddress(3)));
     cluster.waitUntilHealthy();
+  }
+
+  @Test
+  void oldDisksAreDetectedAfterTheClusterHasMoved() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    cluster.events.runFor(3_000);
+    List<SimulatedDisk.Copy> oldDisks =
+        List.of(cluster.getDisk(1).copy(), cluster.getDisk(2).copy());
+    cluster.callCatalog(new CreateTenant("witnessed"));
+    cluster.events.runFor(3_000);
+    cluster.kill(3);
+    cluster.callCatalog(new CreateTenant("last"));
+    List.of(1, 2).forEach(cluster::kill);
+    List.of(1, 2).forEach(nodeId -> cluster.getDisk(nodeId).restore(oldDisks.get(nodeId - 1)));
+    FIRST_THREE.forEach(nodeId -> startAtNewAddress(cluster, nodeId));
+
+    FIRST_THREE.forEach(nodeId -> proposeAddress(cluster, nodeId, FIRST_THREE));
+    cluster.events.runFor(20_000);
+
+    ClusterStatus status = cluster.waitUntil(_ -> true);
+    assertThat(status.leaderIdsByGroup()).containsOnly(0);
+    assertThat(status.blockers())
+        .extracting(ClusterStatus.Blocker::command)
+        .containsOnly("pawl cluster proceed-without 1 2 --accept-data-loss");
   }
 
   private static void removeNode(TestCluster cluster, int nodeId) {
