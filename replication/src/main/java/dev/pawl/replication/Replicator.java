@@ -443,12 +443,17 @@ final class Replicator {
    * Uncommitted entries are always sent whole, so the majority that commits an entry has its
    * inputs. A recovering follower gets them anyway: it may be replacing one of those copies. But it
    * has never held one of an entry that the two other replicas committed after its demotion.
+   *
+   * <p>The majority of an earlier or a changing membership may include a voter that leaves. Its
+   * successor needs those inputs from whichever replica leads, so every follower gets them.
    */
   private boolean mayOmitInputs(long index) {
     Membership membership = log.getMembership();
     return index <= log.getCommitIndex()
-        && ((isNormal && membership.voters().size() > 2)
-            || (index > log.getMembershipIndex() && membership.demoted().contains(nodeId)));
+        && index > log.getMembershipIndex()
+        && membership.learners().isEmpty()
+        && !membership.isJoint()
+        && ((isNormal && membership.voters().size() > 2) || membership.demoted().contains(nodeId));
   }
 
   private void sendAppend(List<LogEntry> entries, long confirmationRound) {
