@@ -190,6 +190,20 @@ class TimeTest {
   }
 
   @Test
+  void replicaThatStartsFromAFlushKeepsTheHoldAfterAnOutageWithoutALeader() {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    fixture.epochMillis += 8_000;
+    fixture.restart();
+    fixture.runFor(100);
+    fixture.flush();
+
+    fixture.restart();
+
+    assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @Test
   void flushAndRestartDoNotRepeatAFinishedHold() {
     fixture.send(1, "k", "timer 1 20000");
     fixture.changeCatalog(catalog -> catalog.setHeld(1, true));

@@ -8,9 +8,15 @@ import java.util.concurrent.TimeUnit;
  * Logs the outages in which the leader can commit, but not {@link LeaderContext#canRunCallbacks run
  * callbacks}, as with full volumes or exhausted memory. To its followers the partition only looks
  * idle, so a successor's {@link TimerHold} depends on these notes.
+ *
+ * <p>It also logs the hold with which a term begins. A replica that starts from a snapshot or a
+ * flush cannot infer that from the gap between two entries.
  */
 final class PartitionOutageNotes {
   private static final long NEVER_AVAILABLE = Long.MIN_VALUE;
+
+  /** Exceeds the hold of 1 s that every new leader applies, so that a handover logs no note. */
+  private static final long MIN_UNNOTED_HOLD_MILLIS = 1_500;
 
   private final LeaderContext leader;
   private final TimerHold hold;
@@ -20,6 +26,9 @@ final class PartitionOutageNotes {
 
   /** The recorded time at which the partition last took messages in this term, or earlier. */
   private long availableMillis = NEVER_AVAILABLE;
+
+  /** One note per term suffices. On a slow disk, each further one would cause the next hold. */
+  private boolean isInitialHoldChecked;
 
   /** Passes the predecessor's open outage and unfinished hold to {@code hold}. */
   PartitionOutageNotes(LeaderContext leader, TimerHold hold) {
@@ -56,7 +65,7 @@ final class PartitionOutageNotes {
         RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_OUTAGE, outageMillis);
   }
 
-  /** Logs the end of a noted outage. Must follow {@link TimerHold#onAvailable}. */
+  /** Logs the end of a noted outage, or the term's initial hold. Must follow {@link TimerHold#onAvailable}. */
   void onAvailable(long nowNanos) {
     availableNanos = nowNanos;
     // Only a partition with timers and no open entry pays for a check of the clock.
@@ -64,10 +73,20 @@ final class PartitionOutageNotes {
         leader.state().getWakeups().hasTimers() && !leader.log().isEntryOpen()
             ? leader.log().readTimeMillis()
             : leader.state().getTimeMillis();
-    if (isOutageNoted() && !leader.replica().isHandingOver()) {
+    if ((isOutageNoted() || !isInitialHoldChecked) && !leader.replica().isHandingOver()) {
+      isInitialHoldChecked = true;
       long holdMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, hold.getEndNanos() - nowNanos));
-      leader.log().append(RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_HOLD, holdMillis);
+      if (isOutageNoted() || exceedsNotedHold(holdMillis)) {
+        leader.log().append(RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_HOLD, holdMillis);
+      }
     }
+  }
+
+  private boolean exceedsNotedHold(long holdMillis) {
+    long notedEndMillis = leader.state().getOutageNotes().getPartitionHoldEndMillis();
+    long notedMillis = Math.max(0, notedEndMillis - leader.log().estimateTimeMillis());
+    return leader.state().getWakeups().hasTimers()
+        && holdMillis - notedMillis >= MIN_UNNOTED_HOLD_MILLIS;
   }
 
   private boolean isOutageNoted() {
