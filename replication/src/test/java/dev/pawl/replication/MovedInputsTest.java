@@ -29,7 +29,8 @@ class MovedInputsTest {
     deferred.disk.setExtraLatencyNanos(5_000_000);
     added.getHost().joinGroup(GROUP, 0);
     for (TestNode node : List.of(leader, deferred, leaving, added)) {
-      node.getHost().setTargetMembership(GROUP, List.of(leader.id, deferred.id, 4, 5), List.of(), 1);
+      node.getHost()
+          .setTargetMembership(GROUP, List.of(leader.id, deferred.id, 4, 5), List.of(), 1);
     }
     cluster.waitUntil("the learner is normal", () -> !added.getStatus(GROUP).isRecovering());
 

@@ -65,7 +65,10 @@ final class PartitionOutageNotes {
         RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_OUTAGE, outageMillis);
   }
 
-  /** Logs the end of a noted outage, or the term's initial hold. Must follow {@link TimerHold#onAvailable}. */
+  /**
+   * Logs the end of a noted outage, or the term's initial hold. Must follow {@link
+   * TimerHold#onAvailable}.
+   */
   void onAvailable(long nowNanos) {
     availableNanos = nowNanos;
     // Only a partition with timers and no open entry pays for a check of the clock.
