@@ -231,15 +231,17 @@ public final class Controller {
 
   /**
    * A move ends when a majority of its voters has caught up, and each of the others is down. Until
-   * then, the group cannot demote one that is down.
+   * then, the group cannot demote one that is down. A new voter must also have copied the history,
+   * unless it is dead.
    */
   private boolean isReached(Assignment assignment) {
     if (assignment.groupId() == Frames.CATALOG_GROUP) {
       return assignment.isReachedBy(catalogStatus.get());
     }
     // The replica that leaves may have history that no other has.
-    if (assignment.target().stream()
-        .anyMatch(id -> monitor.isCopyingHistory(id, assignment) && !monitor.isSilent(id))) {
+    if (!assignment.isNew()
+        && subtract(assignment.target(), assignment.settled()).stream()
+            .anyMatch(id -> monitor.isHistoryCopyAwaited(id, assignment))) {
       return false;
     }
     Predicate<Integer> hasArrived = nodeId -> monitor.hasArrived(nodeId, assignment);

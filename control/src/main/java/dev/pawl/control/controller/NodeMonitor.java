@@ -66,11 +66,12 @@ final class NodeMonitor {
   }
 
   boolean hasArrived(int nodeId, Assignment assignment) {
-    return hasArrival(nodeId, assignment, false) || isCopyingHistory(nodeId, assignment);
+    return hasArrival(nodeId, assignment, false) || hasArrival(nodeId, assignment, true);
   }
 
-  boolean isCopyingHistory(int nodeId, Assignment assignment) {
-    return hasArrival(nodeId, assignment, true);
+  /** Returns whether a new replica has not reported a complete copy, and its node is not dead. */
+  boolean isHistoryCopyAwaited(int nodeId, Assignment assignment) {
+    return !hasArrival(nodeId, assignment, false) && !(isSilent(nodeId) && isDead(nodeId));
   }
 
   private boolean hasArrival(int nodeId, Assignment assignment, boolean isCopyingHistory) {
@@ -95,8 +96,7 @@ final class NodeMonitor {
 
   Candidate classify(NodeRow node) {
     Candidate.Availability availability;
-    if (getSilenceMillis(node.getId()) >= replaceAfterMillis
-        || givenUpNodeIds.contains(node.getId())) {
+    if (isDead(node.getId())) {
       availability = Candidate.Availability.DEAD;
     } else if (!node.isActive()) {
       availability = Candidate.Availability.DRAINING;
@@ -105,6 +105,10 @@ final class NodeMonitor {
           isUp(node.getId()) ? Candidate.Availability.AVAILABLE : Candidate.Availability.SUSPECT;
     }
     return new Candidate(node.getId(), node.spec().zone(), availability);
+  }
+
+  private boolean isDead(int nodeId) {
+    return getSilenceMillis(nodeId) >= replaceAfterMillis || givenUpNodeIds.contains(nodeId);
   }
 
   private long getSilenceMillis(int nodeId) {

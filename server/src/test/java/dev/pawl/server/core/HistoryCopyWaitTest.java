@@ -7,6 +7,7 @@ import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,52 @@ class HistoryCopyWaitTest {
     cluster.waitUntil(status -> status.members().size() == 3);
 
     checkCopyIsComplete(4);
+  }
+
+  @Test
+  void shortOutageOfTheNewNodeKeepsTheFormerReplica() {
+    checkOutageOfTheNewNode(10_000);
+  }
+
+  @Test
+  @ExpectedFailure(value = "core10/03", message = "members during the outage")
+  void outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica() {
+    checkOutageOfTheNewNode(40_000);
+  }
+
+  @Test
+  void removalEndsWhenTheNewNodeDiesDuringItsCopy() {
+    startCopyToNewNode();
+
+    cluster.kill(4);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(5))));
+
+    cluster.waitUntil(
+        status ->
+            status.members().size() == 4
+                && status.movingPartitionCount() == 0
+                && status.members().getLast().replicaCount() == 1);
+    checkCopyIsComplete(5);
+  }
+
+  private void checkOutageOfTheNewNode(long outageMillis) {
+    startCopyToNewNode();
+
+    cluster.isolate(List.of(4));
+    cluster.events.runFor(outageMillis);
+    assertThat(cluster.waitUntil(_ -> true).members()).as("members during the outage").hasSize(4);
+    cluster.heal();
+
+    cluster.waitUntil(status -> status.members().size() == 3);
+    checkCopyIsComplete(4);
+  }
+
+  /** Replaces node 3 with node 4, and returns when that has copied a part of the history. */
+  private void startCopyToNewNode() {
+    cluster.getDisk(4).setExtraLatencyNanos(DISK_LATENCY_NANOS);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
+    cluster.callCatalog(new RemoveNodes(List.of(3)));
+    cluster.waitUntil(_ -> countHistoryFiles(4) >= 10);
   }
 
   @Test
