@@ -54,7 +54,7 @@ final class HistoryCopy {
   boolean isBehind(long index, int requesterId) {
     List<Integer> settledIds = group.demotionRules.getSettledVoters();
     boolean isBehindAtSuccessor =
-        (isSuspended && sources != null && sources.hasSilentSource())
+        (isSuspended && sources != null && sources.hasSilentHolder())
             || (settledIds.contains(group.host.nodeId) && !settledIds.contains(requesterId));
     return index > group.log.getCommitIndex()
         || (isPending()
@@ -160,8 +160,9 @@ final class HistoryCopy {
     }
     requestedEntry = null;
     boolean isWaitRequired = !isComplete && sources.isWaitRequired();
-    if (isWaitRequired) {
-      entries = entries.stream().takeWhile(entry -> !lacksInputs(entry)).toList();
+    // A source that lacks the successor may have the older inputs, so they get a new request.
+    if (isWaitRequired || (!entries.isEmpty() && !lacksInputs(entries.getFirst()))) {
+      entries = truncateAtMissingInputs(entries);
     }
     HistoryChunk imported = new HistoryChunk(entries, chunk.writeMillis());
     chunk = HistoryChunk.EMPTY;
@@ -185,6 +186,21 @@ final class HistoryCopy {
     } else {
       finish();
     }
+  }
+
+  /**
+   * Keeps the first entry without inputs if this replica's log has it, since a gap closes only when
+   * a chunk overlaps the older log. A read of that entry prefers the log's copy.
+   */
+  private List<LogEntry> truncateAtMissingInputs(List<LogEntry> entries) {
+    for (int index = 0; index < entries.size(); index++) {
+      LogEntry entry = entries.get(index);
+      if (lacksInputs(entry)) {
+        boolean closesGap = group.log.getWal().hasEntry(entry.index(), entry.term());
+        return List.copyOf(entries.subList(0, closesGap ? index + 1 : index));
+      }
+    }
+    return entries;
   }
 
   private void sendRequest(int sourceId) {

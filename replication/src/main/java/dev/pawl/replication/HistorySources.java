@@ -74,8 +74,9 @@ final class HistorySources {
     return silentIds.contains(sourceId);
   }
 
-  boolean hasSilentSource() {
-    return !silentIds.isEmpty();
+  /** Ignores a source that a move has removed, since no copy waits for it. */
+  boolean hasSilentHolder() {
+    return getHolderIds().stream().anyMatch(silentIds::contains);
   }
 
   List<Integer> getMissingIds() {
@@ -89,10 +90,8 @@ final class HistorySources {
    * each input, so one of three may be missing, but neither peer of a replica that is rebuilt.
    */
   boolean isWaitRequired() {
-    Set<Integer> memberIds = Set.copyOf(group.log.getMembership().getAllMembers());
-    Set<Integer> settledIds = Set.copyOf(group.demotionRules.getSettledVoters());
-    Set<Integer> holderIds = new HashSet<>(settledIds.isEmpty() ? memberIds : settledIds);
-    boolean isMoving = !holderIds.equals(memberIds);
+    Set<Integer> holderIds = getHolderIds();
+    boolean isMoving = !holderIds.equals(Set.copyOf(group.log.getMembership().getAllMembers()));
     holderIds.remove(group.host.nodeId);
     List<Integer> missingIds = getMissingIds().stream().filter(holderIds::contains).toList();
     if (group.id == ReplicaHost.CATALOG_GROUP_ID
@@ -101,6 +100,13 @@ final class HistorySources {
     }
     boolean isIsolated = silentIds.size() == sourceIds.size();
     return !isMoving || isIsolated || missingIds.stream().anyMatch(this::isWithinMoveTimeout);
+  }
+
+  /** Returns a new set of the replicas that must have the history, which may include this one. */
+  private Set<Integer> getHolderIds() {
+    List<Integer> settledIds = group.demotionRules.getSettledVoters();
+    return new HashSet<>(
+        settledIds.isEmpty() ? group.log.getMembership().getAllMembers() : settledIds);
   }
 
   private boolean isWithinMoveTimeout(int sourceId) {

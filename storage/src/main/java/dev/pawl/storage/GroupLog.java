@@ -81,6 +81,9 @@ public interface GroupLog {
    */
   void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone);
 
+  /** Returns whether that entry was appended to this log. It may have expired since. */
+  boolean hasEntry(long index, long term);
+
   /**
    * Passes the entry that follows the newest gap that a snapshot has left in the history, or null
    * if there is no gap or that entry has expired.

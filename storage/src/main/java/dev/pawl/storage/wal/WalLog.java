@@ -201,6 +201,11 @@ final class WalLog implements GroupLog {
   }
 
   @Override
+  public boolean hasEntry(long index, long term) {
+    return state.hasEntry(index, term);
+  }
+
+  @Override
   public void findHistoryStart(Consumer<@Nullable LogEntry> callback) {
     if (deleted || state.getRangeStartIndexes().stream().allMatch(index -> index == 1)) {
       wal.execute(() -> callback.accept(null));

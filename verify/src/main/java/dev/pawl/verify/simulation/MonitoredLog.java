@@ -91,6 +91,11 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupL
   }
 
   @Override
+  public boolean hasEntry(long index, long term) {
+    return log.hasEntry(index, term);
+  }
+
+  @Override
   public void findHistoryStart(Consumer<@Nullable LogEntry> callback) {
     log.findHistoryStart(callback);
   }
