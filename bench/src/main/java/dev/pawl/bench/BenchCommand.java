@@ -59,7 +59,8 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N|max",
       converter = RateConverter.class,
       description =
-          "Messages per second, or a search for the maximum (default: 400000; rewrite: 50000).")
+          "Messages per second, or a search for the maximum (default: 400000; rewrite: 50000;"
+              + " script: 100000).")
   private @Nullable Long rate;
 
   @Option(

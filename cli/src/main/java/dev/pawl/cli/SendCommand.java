@@ -81,6 +81,11 @@ final class SendCommand extends OneStreamCommand {
   void validateArguments() {
     if (Double.isNaN(messagesPerSecond) || messagesPerSecond <= 0) {
       throw createUsageError("--rate must be positive, but is " + messagesPerSecond);
+    } else if (getTimeout().compareTo(ProducerOptions.MAX_DELIVERY_TIMEOUT) > 0) {
+      throw createUsageError(
+          "--timeout must be at most %ds, but is %ds"
+              .formatted(
+                  ProducerOptions.MAX_DELIVERY_TIMEOUT.toSeconds(), getTimeout().toSeconds()));
     } else if (sourceName != null && sourceName.isEmpty()) {
       throw createUsageError("--source must not be empty");
     } else if (sourceName != null && input.hasSequences()) {

@@ -18,6 +18,7 @@ class UsageTest {
           send acme/gps --file - --sorce a        | --source
           send acme --file -                      | expected TENANT/STREAM
           send acme/gps --file - --rate 0         | --rate must be positive
+          send acme/gps --file - --timeout 10m    | --timeout must be at most
           send acme/gps --file - --delimiter ab   | one character
           instance get acme//fuel key             | expected TENANT/STREAM/MODULE
           instance delete acme/gps/fuel -hub7     | Missing required parameter
