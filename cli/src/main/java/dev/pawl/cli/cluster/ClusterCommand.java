@@ -39,7 +39,8 @@ public final class ClusterCommand {
               names = "--wait",
               paramLabel = "DURATION",
               converter = DurationConverter.class,
-              description = "First waits this long, such as 5m, for every replica to be normal and to have copied its history.")
+              description =
+                  "First waits this long, such as 5m, for every replica to be normal and to have copied its history.")
           @Nullable Duration waitTime,
       @Option(
               names = "--timeout",

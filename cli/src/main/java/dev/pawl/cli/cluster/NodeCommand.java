@@ -132,17 +132,11 @@ public final class NodeCommand {
       @Parameters(paramLabel = "HOST:PORT", description = "Its new address.") String text)
       throws IOException {
     Address address = Address.parse(text);
-    Credentials credentials = cluster.getCredentials();
-    List<Address> addresses = credentials.addresses();
     Path root = cluster.getDataDirectory();
-    if (root != null) {
-      addresses = AddressChange.selectAddresses(new ClusterDirectory(root), credentials);
-    }
     SortedSet<Integer> missingIds =
-        AddressChange.setAddress(credentials.withAddresses(addresses), nodeId, address);
-    if (root != null) {
-      new ClusterDirectory(root).setAddress(nodeId, address, addresses);
-    }
+        root == null
+            ? AddressChange.setAddress(cluster.getCredentials(), List.of(), nodeId, address)
+            : setAddressAndFiles(cluster, new ClusterDirectory(root), nodeId, address);
     getCommandLine()
         .getOut()
         .println(
@@ -150,6 +144,42 @@ public final class NodeCommand {
                 ? "Node %d has the address %s.".formatted(nodeId, address)
                 : "The catalog has no leader, so this takes effect once you have also set the addresses of nodes %s, changed or not."
                     .formatted(missingIds));
+  }
+
+  /** Leaves {@code directory} unchanged if {@code --address} may name another cluster. */
+  private SortedSet<Integer> setAddressAndFiles(
+      ClusterOptions cluster, ClusterDirectory directory, int nodeId, Address address)
+      throws IOException {
+    Credentials credentials = cluster.getCredentials();
+    List<Address> ownAddresses = AddressChange.selectAddresses(directory, credentials);
+    if (cluster.hasAddressOption() && !ownAddresses.containsAll(credentials.addresses())) {
+      SortedSet<Integer> missingIds =
+          AddressChange.setAddress(credentials, List.of(), nodeId, address);
+      getCommandLine()
+          .getErr()
+          .printf(
+              "warning: the files in %s are unchanged, because they do not list every --address%n",
+              directory.root());
+      return missingIds;
+    }
+    directory.validateAddressChange(nodeId, address);
+    SortedSet<Integer> missingIds =
+        cluster.hasAddressOption()
+            ? AddressChange.setAddress(credentials, List.of(), nodeId, address)
+            : AddressChange.setAddress(
+                credentials.withAddresses(ownAddresses),
+                directory.readMemberConfigs(),
+                nodeId,
+                address);
+    try {
+      directory.setAddress(nodeId, address, ownAddresses);
+    } catch (IOException | RuntimeException e) {
+      throw new PawlException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the cluster has accepted the address, but the files in %s cannot be updated: %s. Correct that, and run the command again"
+              .formatted(directory.root(), e));
+    }
+    return missingIds;
   }
 
   @Command(name = "drain", description = "Moves every replica off nodes, which stay members.")

@@ -255,6 +255,89 @@ class ClusterCommandsTest {
     assertThat(result.err).contains("no member of a cluster answers");
   }
 
+  @Test
+  void setAddressRefusesARemovedNodeAtAConfiguredAddress() throws IOException {
+    int port = Ports.findFreeRange(6);
+    runPawl("cluster up --data-dir DIR --nodes 4 --partitions 2 --base-port " + port + SMALL_NODES);
+    runPawl("node remove 4 --data-dir DIR");
+    LocalCluster.open(directory).stop(1);
+    runPawl("tenant create original --data-dir DIR");
+    Files.createDirectory(directory.resolve("copy"));
+    copyFiles(port, directory.resolve("config"));
+    Files.copy(directory.resolve("client.properties"), directory.resolve("copy/client.properties"));
+
+    Result result =
+        execute("node set-address 1 127.0.0.1:%d --data-dir DIR/copy".formatted(port + 3));
+
+    assertThat(getNodeFields("address").getFirst())
+        .as("address of the original's node 1 after %s", result)
+        .isEqualTo("127.0.0.1:" + port);
+    assertThat(result.err).contains("node 4 answers at 127.0.0.1:" + (port + 3));
+  }
+
+  @Test
+  void setAddressPrefersTheAddressOptionToTheDirectory() throws IOException {
+    int port = Ports.findFreeRange(6);
+    runPawl("cluster up --data-dir DIR --partitions 2 --base-port " + port + SMALL_NODES);
+    runPawl("cluster down --data-dir DIR");
+    copyCluster(port);
+    runPawl("cluster up --data-dir DIR");
+    assertFails("cluster up --data-dir DIR/copy", 1, "node set-address 3");
+    LocalCluster.open(directory).stop(1);
+    runPawl("tenant create original --data-dir DIR");
+    String credentials = Files.readString(directory.resolve("client.properties"));
+
+    Result result =
+        execute(
+            "node set-address 1 127.0.0.1:%d --address 127.0.0.1:%d,127.0.0.1:%d --data-dir DIR"
+                .formatted(port + 3, port + 3, port + 4));
+
+    assertThat(result.out).as(result.err).contains("nodes [2, 3]");
+    assertThat(getNodeFields("address").getFirst()).isEqualTo("127.0.0.1:" + port);
+    assertThat(directory.resolve("client.properties")).hasContent(credentials);
+
+    // With an address of the directory's own cluster, the files are updated.
+    runPawl(
+        "node set-address 1 localhost:%d --address 127.0.0.1:%d --data-dir DIR"
+            .formatted(port, port + 1));
+    assertThat(new ClusterDirectory(directory).readCredentials().addresses())
+        .map(Object::toString)
+        .containsExactlyInAnyOrder(
+            "localhost:" + port, "127.0.0.1:" + (port + 1), "127.0.0.1:" + (port + 2));
+  }
+
+  @Test
+  void refusedSetAddressLeavesTheClusterUnchanged(@TempDir Path otherDirectory) throws IOException {
+    int port = Ports.findFreeRange(4);
+    formTlsCluster(port);
+    LocalCluster.open(directory).stop(1);
+    runPawl("cluster init --output %s --node 127.0.0.1:%d".formatted(otherDirectory, port));
+    Path nodeAuthority = directory.resolve("config/node-1/ca.pem");
+    Files.write(nodeAuthority, Files.readAllBytes(otherDirectory.resolve("ca.pem")));
+    runPawl("tenant create acme --data-dir DIR");
+    String move = "node set-address 1 127.0.0.1:%d --data-dir DIR".formatted(port + 3);
+
+    assertFails(move, 1, "lacks the authority");
+    assertThat(getNodeFields("address").getFirst()).isEqualTo("127.0.0.1:" + port);
+
+    // A failure after the change must not claim that the command had no effect.
+    Files.write(nodeAuthority, Files.readAllBytes(directory.resolve("ca.pem")));
+    Files.move(directory.resolve("ca.key"), otherDirectory.resolve("saved.key"));
+    assertFails(move, 1, "OUTCOME_UNKNOWN");
+    Files.move(otherDirectory.resolve("saved.key"), directory.resolve("ca.key"));
+    runPawl(move);
+  }
+
+  private void formTlsCluster(int firstPort) throws IOException {
+    runPawl(
+        "cluster init --output DIR --set data-directory=data"
+            + SMALL_NODES
+            + " --node 127.0.0.1:%d --node 127.0.0.1:%d --node 127.0.0.1:%d"
+                .formatted(firstPort, firstPort + 1, firstPort + 2));
+    LocalCluster.open(directory).startAll();
+    runPawl("cluster init --data-dir DIR --partitions 2");
+  }
+
   /** Lists six addresses in the copy's credentials, as after the removal of nodes 4 to 6. */
   private List<String> addRemovedNodesToCopy(int port) throws IOException {
     List<String> addresses =
@@ -312,8 +395,13 @@ class ClusterCommandsTest {
 
   /** Copies the stopped cluster, with the three ports after its own and no HTTP API. */
   private void copyCluster(int firstPort) throws IOException {
+    copyFiles(firstPort, directory);
+  }
+
+  /** Like {@link #copyCluster}, for the files under {@code root} only. */
+  private void copyFiles(int firstPort, Path root) throws IOException {
     List<Path> paths;
-    try (Stream<Path> walk = Files.walk(directory)) {
+    try (Stream<Path> walk = Files.walk(root)) {
       paths = walk.toList();
     }
     for (Path path : paths) {

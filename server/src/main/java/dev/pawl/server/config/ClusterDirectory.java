@@ -229,19 +229,32 @@ public record ClusterDirectory(Path root) {
   public void setAddress(int nodeId, Address address, List<Address> nodeAddresses)
       throws IOException {
     Set<Address> addresses = new LinkedHashSet<>(nodeAddresses);
+    Settings settings = prepareAddressChange(nodeId, address);
     Path file = getConfigFile(nodeId);
     if (Files.exists(file)) {
-      Address oldAddress = NodeConfig.read(file).address();
-      addresses.remove(oldAddress);
-      if (!oldAddress.equals(address)) {
-        Settings settings = Settings.read(file).with("address", address.toString());
-        NodeConfig config = NodeConfig.parse(settings);
-        requireTrustedAuthority(config);
-        writeNodeFiles(config, settings);
-      }
+      addresses.remove(NodeConfig.read(file).address());
+    }
+    if (settings != null) {
+      writeNodeFiles(NodeConfig.parse(settings), settings);
     }
     addresses.add(address);
     updateAddresses(addresses);
+  }
+
+  /** Throws if {@link #setAddress} would refuse these arguments, and writes nothing. */
+  public void validateAddressChange(int nodeId, Address address) throws IOException {
+    prepareAddressChange(nodeId, address);
+  }
+
+  /** Returns the node's new settings, or null if its file is elsewhere or has {@code address}. */
+  private @Nullable Settings prepareAddressChange(int nodeId, Address address) throws IOException {
+    Path file = getConfigFile(nodeId);
+    if (!Files.exists(file) || NodeConfig.read(file).address().equals(address)) {
+      return null;
+    }
+    Settings settings = Settings.read(file).with("address", address.toString());
+    requireTrustedAuthority(NodeConfig.parse(settings));
+    return settings;
   }
 
   /**

@@ -56,9 +56,13 @@ public final class AddressChange {
         .pollNodes().values().stream().anyMatch(status -> nodeIds.contains(status.spec().id()));
   }
 
-  /** Returns the members whose addresses must also be set before this one takes effect. */
+  /**
+   * Returns the members whose addresses must also be set before this one takes effect.
+   *
+   * @param memberConfigs the files from which the addresses of {@code credentials} come, if any
+   */
   public static SortedSet<Integer> setAddress(
-      Credentials credentials, int nodeId, Address address) {
+      Credentials credentials, List<NodeConfig> memberConfigs, int nodeId, Address address) {
     Map<Address, NodeStatus> statuses = new ClusterOperator(credentials).pollNodes();
     statuses.values().removeIf(status -> status.clusterId() == NodeStatus.NO_CLUSTER);
     if (statuses.values().stream().map(NodeStatus::clusterId).distinct().count() != 1) {
@@ -70,28 +74,75 @@ public final class AddressChange {
                   credentials.addresses()));
     }
     requireDistinctNodes(statuses, nodeId);
+    requireConfiguredNodes(statuses, memberConfigs, nodeId);
     List<Address> connected =
         statuses.entrySet().stream()
             .filter(node -> node.getValue().catalogLeaderId() != 0)
             .map(Map.Entry::getKey)
             .toList();
-    SortedSet<Integer> missingIds = new TreeSet<>();
     if (connected.isEmpty()) {
-      for (Address node : statuses.keySet()) {
+      return proposeAddress(
+          credentials.withAddresses(List.copyOf(statuses.keySet())),
+          new ProposeNodeAddress(nodeId, address.toString()));
+    }
+    try (PawlClient client =
+        PawlClient.connect(credentials.withAddresses(connected).toClientOptions())) {
+      PawlClient.await(
+          client.call(Frames.CATALOG_GROUP, new SetNodeAddress(nodeId, address.toString())));
+    }
+    return new TreeSet<>();
+  }
+
+  /**
+   * Sends {@code proposal} to each address of {@code credentials}. A disk may predate the node that
+   * it names, so {@link ErrorCode#NOT_FOUND} is thrown only if no node accepts it.
+   */
+  private static SortedSet<Integer> proposeAddress(
+      Credentials credentials, ProposeNodeAddress proposal) {
+    SortedSet<Integer> missingIds = new TreeSet<>();
+    boolean isAccepted = false;
+    PawlException notFound = null;
+    for (Address node : credentials.addresses()) {
+      try {
         missingIds.addAll(
             PawlClient.callOnce(
-                    credentials.withAddresses(List.of(node)).toClientOptions(),
-                    new ProposeNodeAddress(nodeId, address.toString()))
+                    credentials.withAddresses(List.of(node)).toClientOptions(), proposal)
                 .nodeIds());
-      }
-    } else {
-      try (PawlClient client =
-          PawlClient.connect(credentials.withAddresses(connected).toClientOptions())) {
-        PawlClient.await(
-            client.call(Frames.CATALOG_GROUP, new SetNodeAddress(nodeId, address.toString())));
+        isAccepted = true;
+      } catch (PawlException e) {
+        if (e.getCode() == ErrorCode.NOT_FOUND) {
+          notFound = e;
+        } else if (isAccepted) {
+          throw new PawlException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "some nodes have accepted the address, but the one at %s has not: %s"
+                  .formatted(node, e.getMessage()));
+        } else {
+          throw e;
+        }
       }
     }
+    if (!isAccepted && notFound != null) {
+      throw notFound;
+    }
     return missingIds;
+  }
+
+  /** A removed node that still runs at a copy's address would route the change to the original. */
+  private static void requireConfiguredNodes(
+      Map<Address, NodeStatus> statuses, List<NodeConfig> memberConfigs, int movedId) {
+    List<Integer> memberIds = memberConfigs.stream().map(NodeConfig::nodeId).toList();
+    for (NodeConfig config : memberConfigs) {
+      NodeStatus status = statuses.get(config.address());
+      if (status != null
+          && status.spec().id() != movedId
+          && !memberIds.contains(status.spec().id())) {
+        throw new PawlException(
+            ErrorCode.INVALID_ARGUMENT,
+            "node %d answers at %s, which is the configured address of node %d; stop it if it was removed, or pass the members' addresses with --address"
+                .formatted(status.spec().id(), config.address(), config.nodeId()));
+      }
+    }
   }
 
   /** The catalog's leader refuses to move {@code movedId} while it runs at its old address. */

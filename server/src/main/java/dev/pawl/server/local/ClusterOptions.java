@@ -51,6 +51,11 @@ public final class ClusterOptions {
     return dataDirectory != null || findValue(address, "PAWL_ADDRESS").isPresent();
   }
 
+  /** Returns whether {@code --address} is given, which overrides {@code --data-dir}. */
+  public boolean hasAddressOption() {
+    return address != null;
+  }
+
   public @Nullable Path getDataDirectory() {
     return dataDirectory;
   }
