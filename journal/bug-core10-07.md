@@ -6,3 +6,4 @@
 - **Fix:** Only a silent source for which copies wait counts: a settled voter.
 - **Cost:** None known.
 - **Test:** `ConcurrentHistoryCopyTest.copiesDoNotWaitForEachOtherAfterTheirSilentSourcesAreRemoved`.
+- **Rerun:** The script holds with the change that [core10/03](bug-core10-03.md) describes, but with that change it also held in one run without the fix. Only the test shows the fix.
