@@ -5,5 +5,5 @@
 - **Cause:** A replica asked for a snapshot only once in the life of its process. A leader with a trimmed log sent its last flush, and then the later entries without the inputs that it lacked.
 - **Fix:** The replica asks once in each term. The leader first commits an entry of its term, if other replicas allow that, and waits up to 30 s for a flush that includes it.
 - **Cost and limits:** A change of leader can repeat a snapshot.
-- **Open (core8/06):** A leader that needs the empty replica to commit still sends what it has, and the replica never asks for the missing inputs. No fix of it was tried in code.
-- **Test:** `HistoryCopyTest.changeOfLeaderWhileAReplicaReceivesTheWholeLogLosesNoInput`, `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`. `HistoryCopyTest.replacedDiskThatItsLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` is an expected failure.
+- **Remainder:** A leader that needs the empty replica to commit is [core10/02](bug-core10-02.md).
+- **Test:** `HistoryCopyTest.changeOfLeaderWhileAReplicaReceivesTheWholeLogLosesNoInput`, `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`.

@@ -301,7 +301,7 @@ final class Replicator {
       startSnapshot(false);
     } else if (needsHistoryCopy() && canServeWithoutEmptyFollowers()) {
       return; // The follower rejects each heartbeat, until one arrives after this term's commit.
-    } else if (index < log.getBaseIndex()) {
+    } else if (index < log.getBaseIndex() || needsSnapshotBeforeCommit()) {
       startSnapshot(false);
     } else {
       startProbe(index + 1);
@@ -317,6 +317,18 @@ final class Replicator {
         && host.isHistoryCopyEnabled
         && group.id != ReplicaHost.CATALOG_GROUP_ID
         && (log.getBaseIndex() > 0 || log.getPosition(1).term() != group.getTerm());
+  }
+
+  /**
+   * Returns whether a leader that does not serve yet sends an empty follower its committed state.
+   * That covers the entries that arrived without inputs, unless this replica has restarted since.
+   */
+  private boolean needsSnapshotBeforeCommit() {
+    return needsHistoryCopy()
+        && !group.isServing()
+        && !isPaused
+        && log.getCommitIndex() > 0
+        && !Objects.requireNonNull(group.getLeader()).isSuspended();
   }
 
   /**
@@ -387,8 +399,13 @@ final class Replicator {
     isProbing = false;
     log.startRetention(nodeId);
     long minTerm = needsHistoryCopy() && group.isServing() && !isPaused ? group.getTerm() : 0;
+    long minIndex = needsSnapshotBeforeCommit() ? log.getCommitIndex() : 0;
+    if (minIndex > log.getStoredCut().position().index()) {
+      // A flush of uncommitted entries would wait for this follower.
+      group.discardSpeculativeState();
+    }
     snapshotSender =
-        new SnapshotSender(group, this::send, isForced, isPaused && !isForced, minTerm);
+        new SnapshotSender(group, this::send, isForced, isPaused && !isForced, minTerm, minIndex);
     group.activate();
   }
 

@@ -145,9 +145,29 @@ class HistoryCopyTest {
     }
   }
 
+  private enum LeaderState {
+    FORMER_FOLLOWER,
+    WITH_UNCOMMITTED_ENTRY,
+    RESTARTED
+  }
+
   @Test
-  @ExpectedFailure(value = "core8/06", message = "entry on the replaced disk")
   void replacedDiskThatItsLeaderNeedsToCommitGetsTheInputsOfADemotedPeer() {
+    checkDiskReplacementBesideADemotedPeer(LeaderState.FORMER_FOLLOWER);
+  }
+
+  @Test
+  void leaderWithAnUncommittedEntrySendsAReplacedDiskItsCommittedState() {
+    checkDiskReplacementBesideADemotedPeer(LeaderState.WITH_UNCOMMITTED_ENTRY);
+  }
+
+  @Test
+  @ExpectedFailure(value = "core10/02", message = "entry on the replaced disk")
+  void replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer() {
+    checkDiskReplacementBesideADemotedPeer(LeaderState.RESTARTED);
+  }
+
+  private static void checkDiskReplacementBesideADemotedPeer(LeaderState leaderState) {
     TestCluster cluster = createCluster();
     List<TestNode> voters = cluster.getNodes().subList(0, 3);
     List<Integer> voterIds = TestCluster.getIds(voters);
@@ -157,6 +177,8 @@ class HistoryCopyTest {
       voter.getHost().setDemotionEnabled(true);
     }
     cluster.runFor(2_000);
+    boolean isFlushBlocked = leaderState != LeaderState.FORMER_FOLLOWER;
+    voters.forEach(voter -> voter.getMachine(GROUP).setFlushBlocked(isFlushBlocked));
     cluster.commitCommands(30);
     cluster.runFor(300);
     TestNode rebuilt = cluster.waitForLeader();
@@ -165,12 +187,31 @@ class HistoryCopyTest {
     TestNode source = cluster.getNode(6 - rebuilt.id - deferred.id);
     source.kill();
     cluster.runFor(5_000);
+    if (leaderState == LeaderState.WITH_UNCOMMITTED_ENTRY) {
+      rebuilt.getHost().transferLeadership(GROUP, deferred.id);
+      cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
+      cluster.network.isolate(rebuilt);
+      cluster.submit(GROUP, HashChainMachine::write);
+      cluster.runFor(2_000);
+      deferred.getMachine(GROUP).setFlushBlocked(false);
+      cluster.network.heal();
+    }
 
     rebuilt.loseDisk(GROUP);
-    rebuilt.getHost().setHistoryCopyEnabled(true);
-    cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
-    source.start();
-    source.getHost().setHistoryCopyEnabled(true);
+    if (leaderState == LeaderState.RESTARTED) {
+      // The election then needs the demoted replica, which takes no part in commits.
+      deferred.restart();
+      source.start();
+      for (TestNode voter : voters) {
+        placement.applyTo(voter, voterIds, true);
+        voter.getHost().setHistoryCopyEnabled(true);
+      }
+    } else {
+      rebuilt.getHost().setHistoryCopyEnabled(true);
+      cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
+      source.start();
+      source.getHost().setHistoryCopyEnabled(true);
+    }
     cluster.runFor(10_000);
 
     assertThat(source.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
