@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.pawl.cli.Pawl;
+import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.Polling;
@@ -326,6 +327,46 @@ class ClusterCommandsTest {
     assertFails(move, 1, "OUTCOME_UNKNOWN");
     Files.move(otherDirectory.resolve("saved.key"), directory.resolve("ca.key"));
     runPawl(move);
+  }
+
+  @Test
+  void clusterMovesAlthoughOneDiskLacksTheNewestNode() throws IOException {
+    int port = Ports.findFreeRange(8);
+    formTlsCluster(port);
+    LocalCluster.open(directory).stop(1);
+    runPawl("cluster init --output DIR --node 127.0.0.1:" + (port + 3));
+    LocalCluster.open(directory).start(4);
+    runPawl("tenant create acme --data-dir DIR");
+    runPawl("node add 127.0.0.1:%d --data-dir DIR".formatted(port + 3));
+    runPawl("tenant create added --data-dir DIR");
+    String listOnNewNode = "tenant list --data-dir DIR --address 127.0.0.1:" + (port + 3);
+    assertThat(
+            Polling.waitUntil(Duration.ofMinutes(1), () -> execute(listOnNewNode).exitStatus == 0))
+        .as("node 4 has joined")
+        .isTrue();
+    LocalCluster.open(directory).stopAll();
+    ClusterDirectory files = new ClusterDirectory(directory);
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      files.setAddress(
+          nodeId, new Address("127.0.0.1", port + 3 + nodeId), files.listNodeAddresses());
+    }
+    LocalCluster.open(directory).startAll();
+    for (Address address : files.listNodeAddresses()) {
+      String moveUnknownNode = "node set-address 5 127.0.0.1:1 --data-dir DIR --address " + address;
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1), () -> execute(moveUnknownNode).err.contains("NOT_FOUND")))
+          .as("the node at %s answers", address)
+          .isTrue();
+    }
+
+    assertFails("node set-address 5 127.0.0.1:1 --data-dir DIR", 1, "NOT_FOUND");
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      runPawl(
+          "node set-address %d 127.0.0.1:%d --data-dir DIR".formatted(nodeId, port + 3 + nodeId));
+    }
+
+    runPawl("cluster status --wait 2m --data-dir DIR");
   }
 
   private void formTlsCluster(int firstPort) throws IOException {
