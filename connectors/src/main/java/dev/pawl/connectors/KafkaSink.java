@@ -220,19 +220,29 @@ final class KafkaSink {
     return true;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send failed.
   private void commitProgress(@Nullable Cursor cursor, LastRecords lastRecords) {
     List<Long> endOffsets =
         writtenOutputs.isEmpty()
             ? outputTopic.getEnds().stream().map(OutputTopic.LogEnd::offset).toList()
             : committedEndOffsets;
-    cursorTopic
-        .createRecords(new CursorTopic.Progress(cursor, lastRecords, endOffsets))
-        .forEach(producer::send);
-    producer.commitTransaction();
+    commitRecords(
+        producer,
+        cursorTopic.createRecords(new CursorTopic.Progress(cursor, lastRecords, endOffsets)));
     committedCursor = cursor;
     committedRecords = lastRecords;
     committedEndOffsets = endOffsets;
+  }
+
+  /**
+   * Commits the open transaction with {@code records}. Kafka's producer can end a transaction
+   * without the records that were sent just before the commit, so they are flushed first.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send failed.
+  static void commitRecords(
+      Producer<byte[], byte[]> producer, List<ProducerRecord<byte[], byte[]>> records) {
+    records.forEach(producer::send);
+    producer.flush();
+    producer.commitTransaction();
   }
 
   private boolean isCursorLossAccepted() {

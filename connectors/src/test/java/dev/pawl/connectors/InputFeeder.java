@@ -3,6 +3,7 @@ package dev.pawl.connectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -57,7 +58,7 @@ final class InputFeeder implements AutoCloseable {
           producer.abortTransaction();
         }
         writeRound(producer, Integer.toString(round));
-        producer.commitTransaction();
+        KafkaSink.commitRecords(producer, List.of());
         roundCount = round;
         LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
       }
