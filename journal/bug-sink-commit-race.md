@@ -6,7 +6,7 @@
 between those steps, the transaction ends without the cursor. That batch then belongs to no transaction, and blocks the next flush. With a sleep of 10 ms between the steps in a patched client, the same test fails at once,
 though with another error, an invalid transaction state.
 
-**Fix.** The sink flushes before it commits, and so does the tests' `InputFeeder`.
+**Fix.** The sink flushes before it commits, and so does the tests' `InputFeeder`. That test then passes with the patched client too.
 
 **Cost.** If the cursor topic is unavailable, the sink exits after `delivery.timeout.ms` instead of `max.block.ms`.
 

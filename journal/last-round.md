@@ -8,7 +8,7 @@ Pass 2, on the same day, had three of d56cad7b (5), and six of its fixes (6).
 
 Pass 3, on the same day, had three of 467ed3cd (8), and seven of its fixes (9). CI refused it ([port-collision](bug-port-collision.md)), so it lands with pass 4.
 
-Pass 4, on 2027-01-09 and 10, had three of a93e50a8 (10).
+Pass 4, on 2027-01-09 and 10, had three of a93e50a8 (10), and four of its fixes and of the memory budgets (11). The last two of those had 17 minutes.
 
 ## Cost in speed
 
@@ -25,15 +25,15 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 
 ## Untried leads
 
-- **History:** 4 of 40 rebuilds failed once after a cancelled drain and two replaced disks, before history9/01 and 02 were fixed; a source with damaged history or a full volume; a leader that needs an empty replica to commit; a flush of over 30 s before a snapshot; a copy from a source that has not yet backdated a late erasure.
-- **Simulator:** `--data-loss` seeds 3070139 and 3090223 fail at db2b53aa, because a change gets `CHANGE_EXPIRED` after an accepted loss. By reading, `CopyAdoption` intends that refusal and `UnreliableCalls.checkExpiry` does not allow for it.
-- **Core:** a clone that reaches a restarted peer first; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; a disk that is copied just after `node add`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
-- **Timers:** an outage note that an older release never closes, or that a full restart loses; reads while that note waits for a full volume.
-- **Memory and space:** queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
-- **Versions:** the limits of 800 and 1,000 entries; the engine of an idle instance's pending `on_upgrade`; generators that are seeded through WASI during the warm-up; gaps in a source's mark (known/09).
-- **Kafka and MQTT:** a commit with `ANY_HISTORY_ID` before a crash and a restore; a reset with no copy of the checkpoint; a sink whose first transaction is lost; lost commit or abort markers; `transaction.version=1`; the exit status after SIGHUP; changed routing; real ACLs; the bridge's spool after a tenant is recreated.
-- **Clients:** a `pawl send` that is idle for over 12 minutes; Rust's `wasm32-wasip1`.
-- **Operator's tools:** S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; cluster-wide tokens in a restore after an accepted loss; an idle leader with an untrusted clock during a restore; the owner of the file that `node add` rewrites; `cluster status --pipelines` in a mixed cluster, which says "malformed frame".
+- **History:** a former voter that a cancelled drain takes back; a source with damaged history or a full volume; a copy from a source that has not yet backdated a late erasure. Some rebuilds failed in mixed clusters after moves at cluster version 2, which copies no history; that cause is not confirmed.
+- **Core:** 16 failed handovers of a stopping leader in 0.5 s; a clone that reaches a restarted peer first; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
+- **Copies of a cluster:** a dead member that is given its unchanged address; one empty disk beside one that missed a `node add`; proposals that never expire; `http-address` and `bind-address` after `set-address`; a directory in which an older release removed nodes; `node remove --data-dir` with another cluster's `--address`.
+- **Timers:** an outage note that an older release never closes, or that a new leader drops before its catalog has the stream; reads while that note waits for a full volume.
+- **Memory and space:** forwarding's `ANSWER` frames, which are in no pool; `UsageTotals` when streams are created and removed repeatedly; storage quotas at their defaults; queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
+- **Versions:** the limits of 800 and 1,000 entries; generators that are seeded through WASI during the warm-up; gaps in a source's mark (known/09).
+- **Kafka and MQTT:** a commit with `ANY_HISTORY_ID` before a crash and a restore; a reset with no copy of the checkpoint; a sink whose cursor topic loses every record; lost commit or abort markers; a broker that is restored from a snapshot; a sink beside clients10/03's fault; a static member that is replaced while it joins; changed routing; the bridge's spool after a tenant is recreated.
+- **Clients:** `pawl outputs` into a socket; Rust's `wasm32-wasip1`.
+- **Operator's tools:** a full rotation under load; S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; cluster-wide tokens in a restore after an accepted loss; an idle leader with an untrusted clock during a restore; the owner of the file that `node add` rewrites.
 
 ## Bugs
 
@@ -43,11 +43,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 |---|---|---|
 | [admin6/03](bug-admin6-03.md) | partly fixed | `CommandsTest.revocationBeforeClusterVersion3IsRemembered`, `CommandsTest.revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3` (fails) |
 | [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
-| [backlog-over-quota](bug-backlog-over-quota.md) | not reached | `SimulationTest.backlogStaysWithinTwiceItsQuotaUnderFaults` (fails) |
-| [backup9/06](bug-backup9-06.md) | not reached | `CommandsTest.restoreByTheReleasedCommandOmitsATokenRevokedBeforeClusterVersion3` (fails) |
-| [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails) |
+| [backup9/06](bug-backup9-06.md) | tried and failed | `CommandsTest.restoreByTheReleasedCommandOmitsATokenRevokedBeforeClusterVersion3` (fails) |
+| [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails), `DataLossTest.unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber` (fails) |
 | [C9](bug-C9.md) | no fix possible | `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition` (fails) |
-| [catalog-loss-unreported](bug-catalog-loss-unreported.md) | not reached | `SimulationTest.lossOfBothCatalogVotersAfterAMoveIsReported` (fails) |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
 | [clients5/03](bug-clients5-03.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
 | [clients5/05](bug-clients5-05.md) | tried and failed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` (fails) |
@@ -55,12 +53,20 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients8/03](bug-clients8-03.md) | tried and failed | `VehicleDistanceTest.backlogAfterAShortStepIsInserted` (fails) |
 | [clients8/04](bug-clients8-04.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatMovesTheKeyAndRenamesTheOtherColumns`, `InputOptionsTest.refusesASecondHeaderThatHasOneKnownNameAndANumber` (fails) |
 | [clients9/02](bug-clients9-02.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowANumber`, `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowNoNumber` (fails) |
-| [clients9/05](bug-clients9-05.md) | not reached | `ClusterCommandsTest.credentialsDropTheAddressOfARemovedNode` (fails) |
+| [clients9/03](bug-clients9-03.md) | partly fixed | `SinkRecoveryTest.lossOfEveryCursorSinceTheFirstStartIsReported`, `SinkRecoveryTest.lossOfTheFirstTransactionIsReported` (fails) |
+| [clients10/01](bug-clients10-01.md) | tried and failed | `VehicleDistanceTest.backlogThatStartsWithAPauseIsInserted` (fails) |
+| [clients10/02](bug-clients10-02.md) | tried and failed | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndKeepsOneName` (fails) |
+| [clients10/03](bug-clients10-03.md) | partly fixed | `ReusedOffsetTest.markBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.checkpointBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.routedStreamStillWaitsAfterTheLogHasPassedItsMark`, `ReusedOffsetTest.recordsAtReusedOffsetsOfOneEpochAreAppliedOrReported` (fails) |
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | no fix possible | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
 | [core2/11](bug-core2-11.md) (D7) | tried and failed | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
+| [core8/01](bug-core8-01.md) | partly fixed | `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs`, `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute` (fails) |
+| [core8/06](bug-core8-04.md) | partly fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
 | [core8/07](bug-core8-07.md) | tried and failed | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages` (fails), `RolloutTest.timersOfOtherKeysAreOnTimeWhileAKeyIsRefused`, `RolloutTest.timersOfOtherKeysAreHeldAfterEachOutageWhileAKeyIsRefused` |
 | [core8/08](bug-core8-08.md) | tried and failed | `QuotaDeadlockTest.timerWaitsWhileDeadLettersRefuseItsKeyAndAForwardedMessageWaits` (fails), `QuotaDeadlockTest.timerFreesTheQuotaOfAForwardedMessageWhileDeadLettersAreFull` |
+| [core10/02](bug-core10-02.md) | partly fixed | `HistoryCopyTest.replacedDiskThatItsLeaderNeedsToCommitGetsTheInputsOfADemotedPeer`, `HistoryCopyTest.leaderWithAnUncommittedEntrySendsAReplacedDiskItsCommittedState`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
+| [core10/03](bug-core10-03.md) | partly fixed | `HistoryCopyWaitTest.shortOutageOfTheNewNodeKeepsTheFormerReplica`, `HistoryCopyWaitTest.removalEndsWhenTheNewNodeDiesDuringItsCopy`, `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` (fails) |
+| [core10/06](bug-core10-06.md) | partly fixed | `HistoryCopyWaitTest.shortOutageOfTheNewNodeKeepsTheFormerReplica`, `HistoryCopyWaitTest.removalEndsWhenTheNewNodeDiesDuringItsCopy`, `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` (fails) |
 | [core/03](bug-core-03.md) | tried and failed | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails), `ClusterCommandsTest.statusNamesThePipelinesAfterAnAcceptedLoss` |
 | [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
 | [D6](bug-D6.md) | partly fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt` (fails) |
@@ -75,7 +81,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
 | [engine/14](bug-engine-14.md) | no fix possible | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
 | [expelled-member](bug-expelled-member.md) | partly fixed | `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`, `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` (fails) |
-| [fatigue-edge](bug-fatigue-edge.md) | not reached | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt` (fails) |
+| [fatigue-edge](bug-fatigue-edge.md) | partly fixed | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt`, `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakDoNotEndIt` (fails) |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
 | [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
@@ -94,23 +100,22 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [known/08](bug-known-08.md) | no fix possible | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
 | [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`, `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer` (fails) |
 | [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
-| [late9/01](bug-late9-01.md) | not reached | `TimeTest.idleTimeBeforeAnUntrustedClockIsNoOutage` (fails) |
 | [leads5/09](bug-leads5-09.md) | partly fixed | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers`, `NodeAdditionTest.soleNodeGetsTheAddedNodeAsAPeer`, `OldDiskTest.diskFromBeforeTheClusterGrewWaitsWithNoConfiguredPeers` (fails) |
 | [leads/07](bug-leads-07.md) | partly fixed | `BackupRacesTest.restoredDeadLetterRunsAfterAResetButNotInAResetNamesake`, `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `DeadLettersTest.messageDoesNotRunInANamesakeThatWasResetBeforeClusterVersion3` (fails) |
 | [loss6/02](bug-loss6-02.md) | partly fixed | `DataLossTest.acceptedLossAppliesNoRemovalThatAnIsolatedLeaderReceived`, `DataLossTest.deposedCatalogLeaderDropsItsUncommittedRemoval`, `DataLossTest.crashedCatalogLeaderDropsItsUncommittedRemoval` (fails) |
-| [loss9/02](bug-loss9-02.md) | tried and failed | `AvailabilityTest.overrideEndsTheWaitForARunningNodeWithAnExpiredCertificate` (fails) |
-| [lost-stream](bug-lost-stream.md) | not reached | `LostStreamTest.recordsOfALostStreamAreAppliedAgainOrReported` (fails) |
+| [loss9/02](bug-loss9-02.md) | partly fixed | `AvailabilityTest.overrideIsRefusedForARunningNodeWithAnExpiredCertificate`, `AvailabilityTest.groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate` (fails) |
 | [missed-thefts](bug-missed-thefts.md) | tried and failed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
 | [operator2/04](bug-operator2-04.md) | tried and failed | `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpoch` (fails) |
 | [operator2/09](bug-operator2-09.md) (D17) | partly fixed | `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`, `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails) |
 | [operator5/06](bug-operator5-06.md) | partly fixed | `BackupRacesTest.restoreKeepsTheTimeOfNodesThatReportNone` (fails) |
+| [pending-upgrade-engine](bug-pending-upgrade-engine.md) | not reproduced | None |
 | [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
 | [storage6/02](bug-storage6-02.md) | partly fixed | `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog`, `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
 | [tools6/04](bug-tools6-04.md) | no fix possible | `InputOptionsTest.rowMayHaveColumnNamesBelowNumbers` (fails) |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
 | [W2](bug-D4.md) | no fix possible | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange` (fails) |
 | [W3](bug-D4.md) | no fix possible | `RestartLimitsTest.plainOverrideContinuesFromIntactDisks`, `RestartLimitsTest.plainOverrideDoesNotContinueFromARecentCopyOfADisk` (fails) |
-| [X6](bug-X6.md) | not reached | `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne` (fails) (no starvation in two runs; the latency is speed work) |
+| [X6](bug-X6.md) | not reached | `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne` (fails) (slower, not starved, in four runs; tuning is speed work) |
 | [admin3/01](bug-admin3-01.md) | fixed | `OutputConsumerTest.unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn` |
 | [admin3/02](bug-admin3-02.md) | fixed | `SendFilesTest.lineWithASequenceDoesNotOvertakeOneWithout` |
 | [admin3/03](bug-admin3-03.md) | fixed | `AdministrationApiTest.changeIdCreatesNoRemovedStreamAndRepeatsADeletionsResult` |
@@ -124,6 +129,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [admin6/06](bug-admin6-06.md) | fixed | `AdministrationApiTest.changeWithMoreStepsThanAPartitionRemembersRecordsItsCompletion` |
 | [admin6/07](bug-admin6-07.md) | fixed | `AdministrationApiTest.repeatedDeleteGetsItsFirstResult` |
 | [backdate-marker](bug-backdate-marker.md) | fixed | `SegmentExpiryTest.markerOfALostSegmentDoesNotBackdateItsReplacement` |
+| [backlog-over-quota](bug-backlog-over-quota.md) | fixed | `QuotaLoansTest.delayedRequestOfAnEarlierRoundDoesNotChangeTheLoan`, `QuotaLoansTest.totalThatOmitsTheLatestReportGrantsNoLoan` |
 | [backup9/01](bug-backup9-01.md) | fixed | `ActiveModuleTest.keyOutsideARestoredRolloutAdoptsThePreviousVersion`, `ActiveModuleTest.conversionDueToAKeptVersionWaitsIfTheNumberBeforeItIsLost` |
 | [backup9/02](bug-backup9-02.md) | fixed | `CommandsTest.removalOfANamesakeRevokesNoTokenOfAnEarlierTenant` |
 | [backup9/03](bug-backup9-03.md) | fixed | `CommandsTest.removedTenantsWithoutRevocationsDoNotEvictARevocation` |
@@ -134,6 +140,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [C13](bug-C13.md) | fixed | `PutTest.startsALifetimeThatKeepsItsTimersAndFromWhichAReplayStarts` |
 | [C14](bug-clients2-05.md) | fixed | `RestoredSourceTest.recordsThatTheBackupLacksAndKafkaHasDroppedAreAnErrorUntilTheOffsetIsReset` |
 | [C16](bug-C16.md) | fixed | None |
+| [catalog-loss-unreported](bug-catalog-loss-unreported.md) | fixed | `DataLossTest.lossOfBothCatalogVotersAfterAMoveIsReported` |
+| [change-expired-after-loss](bug-change-expired-after-loss.md) | fixed | `SimulationTest.keepsEveryInvariantAcrossAcceptedLosses` |
 | [clients2/01](bug-clients2-01.md) | fixed | `DeposedLeaderTest.compactedTopicReturnsNoStaleValue` |
 | [clients2/02](bug-clients2-02.md) | fixed | `SinkRecoveryTest.acceptedLossDoesNotCoverLaterLossAtTheSameOffset` |
 | [clients2/03](bug-clients2-03.md) | fixed | `RecreatedStreamTest.deadLetterIsNotAppliedOnceItsStreamExists` |
@@ -161,8 +169,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients8/06](bug-clients8-06.md) | fixed | `SinkRecoveryTest.outputsAreNotRepeatedAfterALostCursorHasReleasedSome` |
 | [clients8/07](bug-clients8-07.md) | fixed | `SendFilesTest.namesACompressedFileThatIsTruncated` |
 | [clients9/01](bug-clients9-01.md) | fixed | `InputOptionsTest.rowWithoutNumbersMayContainTheNameOfTheKey` |
-| [clients9/03](bug-clients9-03.md) | fixed | `SinkRecoveryTest.lossOfEveryCursorSinceTheFirstStartIsReported` |
 | [clients9/04](bug-clients9-04.md) | fixed | `VehicleDistanceTest.liveRowAfterOneWrongTimeAndPositionIsNoBacklog` |
+| [clients9/05](bug-clients9-05.md) | fixed | `ClusterCommandsTest.credentialsDropTheAddressOfARemovedNode`, `ClusterDirectoryTest.addressOfARemovedNodeDoesNotReturn` |
+| [clients10/04](bug-clients10-04.md) | fixed | `InputOptionsTest.refusesARowThatIsSplitBetweenQuotes` |
 | [clients/01](bug-clients-01.md) | fixed | `TenantShareTest.aTenantGetsAShareOfTheMemoryForUnreadResponses` |
 | [clients/02](bug-clients-02.md) | fixed | `RoutingTest.callsDoNotTimeOutWhileShortRepliesQueueOnTheLink` |
 | [clients/03](bug-clients-03.md) | fixed | `CommandTargetTest.delayedRequestLeavesAReplacementUnchanged` |
@@ -177,6 +186,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients/12](bug-clients-12.md) | fixed | `SendFilesTest.holdsBackALastRowUntilItsLineEnds` |
 | [clients/13](bug-clients-13.md) | fixed | `PutTest.requestsForARemovedModuleLeaveItsNamesakeAlone` |
 | [config-byte-order-mark](bug-config-byte-order-mark.md) | fixed | `ScriptTest.jsonMayStartWithAByteOrderMark` |
+| [connector-sighup](bug-connector-sighup.md) | fixed | `SinkRecoveryTest.exitStatusAfterSighupMakesASupervisorRestartTheConnector` |
 | [connectors3/01](bug-connectors3-01.md) | fixed | `RecreatedStreamTest.streamThatWasCreatedAfterACrashGetsItsFirstRecords` |
 | [connectors3/02](bug-connectors3-02.md) | fixed | `RestoredSourceTest.offsetThatIsSetBeforeTheFirstStartIsNoLoss` |
 | [connectors3/03](bug-connectors3-03.md) | fixed | `RestoredSourceTest.resetAcceptsTheLossOfARestoreOnlyAfterItsError` |
@@ -212,11 +222,13 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core5/03](bug-core5-03.md) | fixed | `JumpFilteringClockTest.peerThatIsFarAheadConfirmsNoSmallerJump` |
 | [core5/04](bug-core5-04.md) | fixed | `TimeTest.newLeaderHoldsTimersForTheOutageOfAStream` |
 | [core5/05](bug-core5-05.md) | fixed | `HistoryCopyWaitTest.moveBesideADeadNodeKeepsTheFormerReplicaUntilTheCopyIsComplete` |
-| [core8/01](bug-core8-01.md) | fixed | `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs` |
 | [core8/03](bug-core8-03.md) | fixed | `TimeTest.runningFollowerHoldsTimersForAnOutageOfItsLeader`, `TimeTest.outageThatSpansAHandoverIsHeldForItsWholeDuration`, `TimeTest.runningFollowerDoesNotRepeatAFinishedHold` |
 | [core8/04](bug-core8-04.md) | fixed | `HistoryCopyTest.changeOfLeaderWhileAReplicaReceivesTheWholeLogLosesNoInput` |
 | [core8/05](bug-history-recopied.md) | fixed | `HistoryCopyWaitTest.followerThatMissedTenMegabytesCopiesOnlyThose` |
-| [core8/06](bug-core8-04.md) | fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers` |
+| [core10/01](bug-core10-01.md) | fixed | `MovedInputsTest.laggingLearnerGetsTheInputsThatItsPredecessorStored` |
+| [core10/04](bug-core10-04.md) | fixed | `TimeTest.replicaThatStartsFromAFlushKeepsTheHoldAfterAnOutageWithoutALeader` |
+| [core10/05](bug-core10-05.md) | fixed | `ConcurrentHistoryCopyTest.rebuiltReplicaGetsTheInputsThatPrecedeTheGapOfALaggingReplica` |
+| [core10/07](bug-core10-07.md) | fixed | `ConcurrentHistoryCopyTest.copiesDoNotWaitForEachOtherAfterTheirSilentSourcesAreRemoved` |
 | [core/01](bug-core-01.md) | fixed | `LossDuringMoveTest.groupContinuesFromTheNewestLogAtEveryStep` |
 | [core/02](bug-core-02.md) | fixed | `LossDuringMoveTest.groupContinuesFromTheNewestLogAtEveryStep` |
 | [core/04](bug-core-04.md) | fixed | `VoterPlannerTest.majorityOfTheCatalogSurvivesEachZone` |
@@ -293,6 +305,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [known/15](bug-known-15.md) | fixed | `LostFileTest.keepsItsGroupsAfterOneFlippedBitInTheManifest` |
 | [known/16](bug-known-16.md) | fixed | `PeerLinkTest.cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere` |
 | [known/17](bug-known-17.md) | fixed | `ModuleLoadingTest.aRepeatedDeployNeedsNoRoomInThePool` |
+| [late9/01](bug-late9-01.md) | fixed | `TimeTest.idleTimeBeforeAnUntrustedClockIsNoOutage`, `TimeTest.untrustedClockAfterIdleTimeIsHeldForItsWholeDuration` |
 | [late9/02](bug-history9-01.md) | fixed | `HistoryCopyTest.repairWaitsForTheSourceThatARebuiltReplicaWaitsFor` |
 | [lead5/01](bug-lead5-01.md) | fixed | `DataLossTest.spareNodesReplaceTheLostVotersAtOnce` |
 | [leads5/01](bug-leads5-01.md) | fixed | `OutputConsumerTest.refusesACursorThatStandsForTheCommitsOfADeletedSubscription` |
@@ -327,6 +340,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [loss6/03](bug-loss6-03.md) | fixed | `BackupRacesTest.deployAfterARestoreDoesNotReuseTheNumberOfALostVersion`, `VersionsTest.backupSavesAnInstanceOfALostConfigurationChangeUnderARetainedVersion`, `VersionGapsTest` |
 | [loss9/01](bug-loss9-01.md) | fixed | `PlannedHandoverTest.stoppingLeaderPrefersABusyNodeToOneThatDeclinesLeadership` |
 | [loss9/03](bug-loss9-03.md) | fixed | `PlannedHandoverTest.stoppingLeaderRefusesATransferToANodeThatDeclinesLeadership` |
+| [lost-stream](bug-lost-stream.md) | fixed | `LostStreamTest.recordsOfALostStreamAreAppliedAgainOrReported`, `StreamBindingsTest.onlyTheRecordsOfTheLastStreamBeforeAnOverrideHaveAnUnknownOutcome` |
 | [manifest-copy](bug-manifest-copy.md) | fixed | `CrashConsistencyTest.survivesADamagedManifestAfterAPowerLossAtEachOperation` |
 | [memory3/01](bug-memory3-01.md) | fixed | `MemoryBoundsTest.forwardMarksTakeSpareMemoryAndNoRoomOfSources` |
 | [memory3/02](bug-memory3-02.md) | fixed | `ResponseMemoryTest.readsThatWaitForPartitionsLeaveRoomForAReadOfTheCatalog` |
@@ -351,6 +365,14 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator8/01](bug-core8-01.md) | fixed | `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs` |
 | [operator8/02](bug-core8-01.md) | fixed | `HistoryCopyTest.isolatedReplicaContinuesItsCopyAfterTheOutage` |
 | [operator8/03](bug-operator8-03.md) | fixed | `BackupCommandsTest.restoresEverythingIntoOtherPartitionCountsTwice` |
+| [operator10/01](bug-operator10-01.md) | fixed | `CopiedClusterTest.addressesTakeEffectWithTheLastProposalAlthoughOneDiskLacksANode` |
+| [operator10/02](bug-operator10-02.md) | fixed | `ClusterCommandsTest.clusterMovesAlthoughOneDiskLacksTheNewestNode` |
+| [operator10/03](bug-operator10-03.md) | fixed | `ClusterCommandsTest.setAddressPrefersTheAddressOptionToTheDirectory` |
+| [operator10/04](bug-operator10-04.md) | fixed | `CopiedClusterTest.movedNodeContactsNoPeerUntilItsAddressIsRegistered` |
+| [operator10/05](bug-operator10-05.md) | fixed | `ClusterCommandsTest.refusedSetAddressLeavesTheClusterUnchanged` |
+| [operator10/07](bug-operator10-07.md) | fixed | `ClusterCommandsTest.setAddressRefusesARemovedNodeAtAConfiguredAddress` |
+| [operator10/08](bug-operator10-08.md) | fixed | `CopiedClusterTest.removedNodeAcceptsNoProposedAddress` |
+| [operator10/09](bug-operator10-09.md) | fixed | `CopiedClusterTest.copyOfRemovedNodeLeadsNoClientToTheOriginal` |
 | [operator/01](bug-operator-01.md) | fixed | `ClusterCommandsTest.copyOnOtherPortsNeverReachesTheOriginal` |
 | [operator/02](bug-operator-02.md) | fixed | `BackupRacesTest.restoredTenantFollowsTheDefaultQuotas` |
 | [operator/03](bug-operator-03.md) | fixed | `BackupRacesTest.tenantWhoseRestoreEndsAfterTheCutIsBackedUpWhole` |
@@ -360,7 +382,10 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator/07](bug-operator-07.md) | fixed | `SendFilesTest.resumesWhereOnePartitionIsFarAheadOfAnother` |
 | [operator/08](bug-operator-08.md) | fixed | `BackupRacesTest.sharesNoDamagedObjectWithTheBackupBefore` |
 | [operator/09](bug-operator-09.md) | fixed | `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut` |
+| [outage-note-restart](bug-outage-note-restart.md) | fixed | `TimeTest.newLeaderHoldsTimersForTheOutageOfAStream`, `TimeTest.flushAndRestartKeepTheHoldOfAPartition` |
 | [outgoing-replica-status](bug-outgoing-replica-status.md) | fixed | `HistoryCopyWaitTest.statusCountsARecoveringReplicaThatAMoveReplaces` |
+| [pipelines-mixed-cluster](bug-pipelines-mixed-cluster.md) | fixed | `PipelineReportTest.refusalByAnEarlierReleaseNamesTheUpgrade` |
+| [port-collision](bug-port-collision.md) | fixed | `PortsTest.portsOnWhichNothingListensYetAreNotReturnedAgain` |
 | [quarantine-space](bug-quarantine-space.md) | fixed | `LostFileTest.quarantineOnAFullVolumeWaitsForSpace` |
 | [regexp-captures](bug-sandbox-04.md) | fixed | `ScriptConformanceTest.generatedExpressionsMatchNode` |
 | [replay-timeouts](bug-replay-timeouts.md) | fixed | Seed 3001193 |
@@ -393,7 +418,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [scripts3/07](bug-scripts3-07.md) | fixed | `ScriptTest.largeOutputWithADateFitsTheMaximumFuel`, `ScriptTest.checkedStateNeedsNoMoreFuelThanOnTheFirstEngine` |
 | [scripts3/08](bug-scripts3-08.md) | fixed | `ScriptTest.exceptionInForAwaitWaitsForTheIteratorToClose` |
 | [segment-size](bug-segment-size.md) | fixed | `FullVolumeTest.segmentsFitTheReserveEvenIfTheLogBudgetExceedsTheVolume` |
+| [send-timeout](bug-send-timeout.md) | fixed | `UsageTest.usageErrorExitsWithStatus2` |
 | [simulator/01](bug-simulator-01.md) | fixed | `SimulationTest` |
+| [sink-commit-race](bug-sink-commit-race.md) | fixed | `KafkaSinkTest.commitBeginsOnlyAfterItsRecordsAreAcknowledged` |
 | [storage3/01](bug-storage3-01.md) | fixed | `StorageReportsTest.restartedFollowerExpiresHistoryByTheTimeOfAQuorum` |
 | [storage3/02](bug-replication3-07.md) (replication3/07) | fixed | `SegmentExpiryTest.historyThatIsCopiedWhileTheClockIsAheadExpiresOnTime` |
 | [storage3/03](bug-storage3-03.md) | fixed | `LostFileTest.reportsAMissingFileOfCopiedHistory` |
@@ -463,3 +490,4 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [C12](bug-C12.md) | fixed in the documents | None |
 | [C15](bug-T4.md) | fixed in the documents | None |
 | [J31](bug-J31.md) | disproved | None |
+| [operator10/06](bug-operator10-06.md) | fixed in the documents | None: only the manual was corrected |
