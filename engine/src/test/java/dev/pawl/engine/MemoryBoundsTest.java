@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.Sources;
@@ -235,6 +236,32 @@ class MemoryBoundsTest {
     externalBytes.set(0);
     fixture.runTurns(1);
     assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    fixture.call(createOpen(1, 0));
+    externalBytes.set(1 << 30);
+    fixture.runTurns(1);
+    assertThat(fixture.send(1, "k", "append a")).startsWith("QUOTA_EXCEEDED");
+    long freeBytes = memory.getInstanceBytes();
+
+    assertThat(fixture.getError(createOpen(2, 0))).isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+    assertThat(fixture.getError(new ClaimIdempotencyKey(2, 2, 1)))
+        .isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+    long epoch = 1 | Sources.OPEN_ON_DEMAND;
+    long requestId = fixture.submit(2, Sources.getNamedId("log"), epoch, 0, "k", "append a");
+    assertThat(fixture.getOutcome(fixture.await(requestId))).startsWith("QUOTA_EXCEEDED");
+    assertThat(fixture.send(2, "k", "append a")).startsWith("QUOTA_EXCEEDED");
+    assertThat(memory.getInstanceBytes()).as("free bytes after refusals").isEqualTo(freeBytes);
+    // Stream 1 has a table, so its existing and new sources still open.
+    fixture.call(createOpen(1, 0));
+    fixture.call(createOpen(1, 1));
+
+    externalBytes.set(0);
+    fixture.runTurns(1);
+    fixture.call(createOpen(2, 0));
   }
 
   @Test

@@ -42,7 +42,7 @@ final class SourceCheck {
     int mark = marks.find(message.getStreamId(), message.getSourceId());
     if (mark != SourceMarks.NO_SLOT
         || !opensOnDemand(message)
-        || quotas.checkNewSource(tenant) != null) {
+        || quotas.checkOpen(tenant, message.getStreamId()) != null) {
       return mark;
     }
     leader
@@ -74,7 +74,7 @@ final class SourceCheck {
         if ((message.getEpoch() & Sources.OPEN_ON_DEMAND) == 0) {
           return NOT_OPEN;
         }
-        Failure refusal = opensOnDemand(message) ? quotas.checkNewSource(tenant) : null;
+        Failure refusal = opensOnDemand(message) ? quotas.checkOpen(tenant, message.getStreamId()) : null;
         return refusal == null ? OUT_OF_ORDER : refusal;
       }
       if (message.getPreviousSequence() != Sources.NO_SEQUENCE) {

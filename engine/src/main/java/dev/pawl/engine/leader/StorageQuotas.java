@@ -129,11 +129,7 @@ final class StorageQuotas {
     }
     long storedBytes = getStoredBytes(streams.getTenantUsage(tenant.getId()));
     if (storedBytes >= memoryLimitBytes) {
-      return Failure.of(
-          ErrorCode.QUOTA_EXCEEDED,
-          ("the memory of the leader of partition %d is nearly full, so it refuses tenants that store %d bytes or more"
-                  + " in it, and this one stores %d; remove data or streams, or have an operator raise memory-mib")
-              .formatted(leader.partitionId(), memoryLimitBytes, storedBytes));
+      return checkMemory(tenant);
     }
     if (storedBytes < volumeLimitBytes) {
       return null;
@@ -143,6 +139,18 @@ final class StorageQuotas {
         ("the volumes of partition %d are nearly full, so it refuses tenants that store over %d bytes"
                 + " in it, and this one stores %d; remove data, or have an operator add space")
             .formatted(leader.partitionId(), volumeLimitBytes, storedBytes));
+  }
+
+  private @Nullable Failure checkMemory(Tenant tenant) {
+    long storedBytes = getStoredBytes(streams.getTenantUsage(tenant.getId()));
+    if (storedBytes < memoryLimitBytes) {
+      return null;
+    }
+    return Failure.of(
+        ErrorCode.QUOTA_EXCEEDED,
+        ("the memory of the leader of partition %d is nearly full, so it refuses tenants that store %d bytes or more"
+                + " in it, and this one stores %d; remove data or streams, or have an operator raise memory-mib")
+            .formatted(leader.partitionId(), memoryLimitBytes, storedBytes));
   }
 
   /**
@@ -357,6 +365,15 @@ final class StorageQuotas {
             ("the tenant has %d source marks in this partition, but may hold no more than it leaves free, and %d of %d are free;"
                     + " reuse or delete sources, send fewer and larger batches, or have an operator raise memory-mib")
                 .formatted(heldCount, Math.max(freeCount, 0), capacity));
+  }
+
+  /**
+   * Like {@link #checkNewSource}, for a mark that is logged without a message. It creates the table
+   * of {@code streamId}, which outlives the mark.
+   */
+  @Nullable Failure checkOpen(Tenant tenant, int streamId) {
+    Failure refusal = checkNewSource(tenant);
+    return refusal == null && streams.find(streamId) == null ? checkMemory(tenant) : refusal;
   }
 
   @Nullable Failure checkNewSource(Tenant tenant) {
