@@ -8,6 +8,7 @@ import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.testing.ExpectedFailure;
@@ -262,6 +263,29 @@ class MemoryBoundsTest {
     externalBytes.set(0);
     fixture.runTurns(1);
     fixture.call(createOpen(2, 0));
+  }
+
+  @Test
+  @ExpectedFailure(value = "budgets11/01", message = "message of another tenant")
+  void streamTablesOfOneTenantDoNotRefuseAnother() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    int streamCount = 40;
+    fixture.changeCatalog(catalog -> catalog.addStreamsWithModules(streamCount));
+    externalBytes.set(memory.getInstanceBytes() - (16 << 10));
+    fixture.runTurns(1);
+
+    for (int index = 1; index <= streamCount; index++) {
+      int streamId = FakeCatalog.LAST_STREAM_ID + index;
+      try {
+        fixture.call(createOpen(streamId, 0));
+      } catch (PawlException e) {
+        assertThat(e.getCode()).isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+      }
+    }
+
+    assertThat(fixture.send(2, "k", "append a"))
+        .as("message of another tenant")
+        .isEqualTo("APPLIED");
   }
 
   @Test
