@@ -1,0 +1,9 @@
+# budgets11/01: opening sources on many streams exhausts the heap
+
+- **Found by:** An independent, model-run test of the memory budgets.
+- **How it showed:** With `memory-mib=1024` and 240 partitions, each tenant opened and deleted one named source on each of its 1,000 streams. After 3 tenants, every tenant's messages were refused. Opens were still accepted, and a node exited with `OutOfMemoryError` during the 10th tenant.
+- **Cause:** An open creates the stream's table in every partition, which is charged 640 bytes and outlives the mark. `StorageQuotas.checkNewSource` checked `source-count` and the memory for marks, but not the limit on resident memory.
+- **Fix:** `StorageQuotas.checkOpen` also applies that limit if the stream has no table in the partition. It covers opens, opens on demand and claims of idempotency keys.
+- **Cost:** While a partition refuses a tenant's messages for memory, that tenant cannot open a source on a stream without a table there, even for keys of other partitions.
+- **Open:** Tables do not count as a tenant's stored bytes. A tenant that only opens sources is therefore refused only when all tenants are. No fix of that was tried.
+- **Test:** `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`. `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` is an expected failure.
