@@ -6,4 +6,4 @@
 - **Fix:** `StorageQuotas.checkOpen` also applies that limit if the stream has no table in the partition. It covers opens, opens on demand and claims of idempotency keys.
 - **Cost:** While a partition refuses a tenant's messages for memory, that tenant cannot open a source on a stream without a table there, even for keys of other partitions.
 - **Open:** Tables do not count as a tenant's stored bytes. A tenant that only opens sources is therefore refused only when all tenants are. No fix of that was tried.
-- **Test:** `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`. `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` is an expected failure.
+- **Test:** `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`. `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` is an expected failure. On real processes, the same case had its opens refused from the third tenant on, and no node exited through 10 tenants and a restart.

@@ -74,7 +74,8 @@ final class SourceCheck {
         if ((message.getEpoch() & Sources.OPEN_ON_DEMAND) == 0) {
           return NOT_OPEN;
         }
-        Failure refusal = opensOnDemand(message) ? quotas.checkOpen(tenant, message.getStreamId()) : null;
+        Failure refusal =
+            opensOnDemand(message) ? quotas.checkOpen(tenant, message.getStreamId()) : null;
         return refusal == null ? OUT_OF_ORDER : refusal;
       }
       if (message.getPreviousSequence() != Sources.NO_SEQUENCE) {

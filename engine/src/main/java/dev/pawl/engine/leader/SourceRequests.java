@@ -212,7 +212,8 @@ final class SourceRequests {
   /** Returns a source's slot, or throws if it has none and the quota allows no new source. */
   private int findMarkWithinQuota(ActiveStream stream, long sourceId) {
     int mark = leader.state().getMarks().find(stream.id(), sourceId);
-    Failure refusal = mark == SourceMarks.NO_SLOT ? quotas.checkOpen(stream.tenant(), stream.id()) : null;
+    Failure refusal =
+        mark == SourceMarks.NO_SLOT ? quotas.checkOpen(stream.tenant(), stream.id()) : null;
     if (refusal != null) {
       throw refusal.toException();
     }
