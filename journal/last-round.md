@@ -14,7 +14,7 @@ Pass 4, on 2027-01-09 and 10, had three of a93e50a8 (10), and four of its fixes 
 
 `pawl bench --workload fleet --keys 1000000 --rate 400000 --warm-up 15s --duration 15s`, in three alternating runs on an otherwise idle machine with 32 cores, shows none.
 `zipf` costs 9 to 15% more CPU at 3 million messages/s, and no longer sustains 4.5 million; [Performance](../docs/performance.md) has those runs, of db2b53aa and 1f1aab63. The cause is not traced.
-In the second pair, one run of each commit missed the latency limit, with 8% and 25% steal time. No connector was measured.
+In the second pair, one run of each commit missed the latency limit, with 8% and 25% steal time. In the third, a run of b222fc28 missed it through slow syncs. No connector was measured.
 
 | Commit | Server µs per message | Acknowledgement p99, ms |
 |---|---|---|
@@ -22,6 +22,8 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 | 9390057e | 11.03, 10.06, 10.73 | 34.0, 34.4, 34.1 |
 | b222fc28, again | 11.79, 13.06, 16.39 | 35.2, 35.4, 61.2 |
 | c1137cca | 16.39, 12.21, 11.93 | 58.9, 38.3, 36.0 |
+| b222fc28, a third time | 12.79, 10.91, 12.17 | 37.8, 37.7, 301.8 |
+| 750e4f2e | 10.76, 11.38, 10.81 | 36.0, 33.2, 33.8 |
 
 ## Untried leads
 
