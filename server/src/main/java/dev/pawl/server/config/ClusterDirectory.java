@@ -305,7 +305,7 @@ public record ClusterDirectory(Path root) {
   private void updateAddresses(Collection<Address> addresses) throws IOException {
     Settings.read(getCredentialsFile())
         .with("address", formatAddresses(addresses))
-        .write(CREDENTIALS_COMMENT);
+        .updateFile(CREDENTIALS_COMMENT);
   }
 
   public void requireExists() throws IOException {

@@ -39,12 +39,21 @@ final class Settings {
 
   /** Writes the file, which only its owner can read. */
   void write(String comment) throws IOException {
+    Secrets.writeFile(file, formatProperties(comment));
+  }
+
+  /** Rewrites the existing file, and keeps its owner, group and permissions. */
+  void updateFile(String comment) throws IOException {
+    Secrets.updateFile(file, formatProperties(comment));
+  }
+
+  private String formatProperties(String comment) throws IOException {
     Properties properties = new Properties();
     properties.putAll(values);
     StringWriter text = new StringWriter();
     properties.store(text, comment);
     // A colon needs no escape in a value, and addresses are easier to edit without one.
-    Secrets.writeFile(file, text.toString().replace("\\:", ":"));
+    return text.toString().replace("\\:", ":");
   }
 
   Map<String, String> getValues() {

@@ -66,6 +66,23 @@ class ClusterDirectoryTest {
   }
 
   @Test
+  void removalKeepsTheOwnerAndPermissionsOfTheCredentials() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+    Path file = root.resolve("client.properties");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+    if (Files.getAttribute(file, "unix:uid").equals(0)) {
+      Files.setAttribute(file, "unix:uid", 1234);
+      Files.setAttribute(file, "unix:gid", 1235);
+    }
+    Map<String, Object> expected = Files.readAttributes(file, "unix:uid,gid,permissions");
+
+    directory.removeNodes(List.of(2), Map.of());
+
+    assertThat(directory.readCredentials().addresses()).hasSize(1);
+    assertThat(Files.readAttributes(file, "unix:uid,gid,permissions")).isEqualTo(expected);
+  }
+
+  @Test
   void removalNeverEmptiesTheCredentials() throws IOException {
     ClusterDirectory directory = createTwoNodes(root);
 
