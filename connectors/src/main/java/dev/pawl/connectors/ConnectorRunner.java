@@ -103,7 +103,7 @@ abstract class ConnectorRunner implements Callable<Integer> {
           name,
           SHUTDOWN_TIMEOUT_SECONDS);
     }
-    if (hasCommitted && isHandlingSighup()) {
+    if (hasCommitted && isHandlingSignal("SIGHUP") && !isHandlingSignal("SIGTERM") && !isHandlingSignal("SIGINT")) {
       return; // SIGHUP requests no stop, and a supervisor may not restart after status 0.
     }
     // In a shutdown hook, only halt can replace the signal's exit status. That status thus remains
@@ -112,9 +112,9 @@ abstract class ConnectorRunner implements Callable<Integer> {
   }
 
   /** No supported API gives the signal, but the JVM names the thread that runs the hooks for it. */
-  private static boolean isHandlingSighup() {
+  private static boolean isHandlingSignal(String signalName) {
     return Thread.getAllStackTraces().keySet().stream()
-        .anyMatch(thread -> thread.getName().equals("SIGHUP handler"));
+        .anyMatch(thread -> thread.getName().equals(signalName + " handler"));
   }
 
   private Map<String, Object> readKafkaProperties() throws IOException {

@@ -112,6 +112,21 @@ class SinkRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
+  void sighupAfterSigtermDoesNotChangeTheExitStatus() throws Exception {
+    Route route = createStream("signals");
+    createPartition("signals");
+    Output output = emitOutput(route, "key");
+    ChildJvm sink = startSink(route);
+    waitForOutput(output);
+
+    sink.process().destroy();
+    sink.sendSignal("HUP");
+
+    assertThat(waitForExit(sink)).isZero();
+    assertThat(readUncommittedOutputs(route)).isEmpty();
+  }
+
+  @Test
   void exitStatusAfterACommitDiffersFromThatOfAnUnhandledSigterm() throws Exception {
     Route route = createStream("status");
     createPartition("status");
