@@ -103,7 +103,10 @@ abstract class ConnectorRunner implements Callable<Integer> {
           name,
           SHUTDOWN_TIMEOUT_SECONDS);
     }
-    if (hasCommitted && isHandlingSignal("SIGHUP") && !isHandlingSignal("SIGTERM") && !isHandlingSignal("SIGINT")) {
+    if (hasCommitted
+        && isHandlingSignal("SIGHUP")
+        && !isHandlingSignal("SIGTERM")
+        && !isHandlingSignal("SIGINT")) {
       return; // SIGHUP requests no stop, and a supervisor may not restart after status 0.
     }
     // In a shutdown hook, only halt can replace the signal's exit status. That status thus remains

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,26 @@ class TimeTest {
     fixture.restart();
 
     assertRetriedReportPrecedesTimers(7_500);
+  }
+
+  @Test
+  @ExpectedFailure(value = "fixes11/03", message = "outputs during the hold")
+  void restartDoesNotConsumeTheHoldOfAStream() {
+    fixture.send(1, "silent", "timer 2 6000");
+    var limit = new Quotas.Limit(Quotas.Kind.MESSAGES_PER_SECOND, 0);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    assertThat(fixture.send(1, "reporting", REPORT)).startsWith("QUOTA_EXCEEDED");
+    fixture.runFor(15_000);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT));
+    fixture.runFor(300);
+
+    fixture.epochMillis += 4_000;
+    fixture.restart();
+
+    fixture.runFor(8_000);
+    assertThat(fixture.readOutputs()).as("outputs during the hold").isEmpty();
+    fixture.runFor(3_000);
+    assertThat(fixture.readOutputs()).containsExactly("timer2");
   }
 
   @Test
