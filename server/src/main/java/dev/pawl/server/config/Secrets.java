@@ -38,8 +38,9 @@ final class Secrets {
     PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
     Path temporaryFile = writeTemporaryFile(file, content);
     PosixFileAttributeView view =
-        Files.getFileAttributeView(
-            temporaryFile, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        requireNonNull(
+            Files.getFileAttributeView(
+                temporaryFile, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS));
     try {
       // The group is set first, so that its permissions never apply to another group.
       view.setGroup(attributes.group());
