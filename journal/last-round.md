@@ -29,7 +29,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 
 - **History:** a former voter that a cancelled drain takes back; a source with damaged history or a full volume; a copy from a source that has not yet backdated a late erasure. Some rebuilds failed in mixed clusters after moves at cluster version 2, which copies no history; that cause is not confirmed.
 - **Core:** 16 failed handovers of a stopping leader in 0.5 s; a clone that reaches a restarted peer first; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
-- **Copies of a cluster:** a dead member that is given its unchanged address; one empty disk beside one that missed a `node add`; proposals that never expire; `http-address` and `bind-address` after `set-address`; a directory in which an older release removed nodes; `node remove --data-dir` with another cluster's `--address`.
+- **Copies of a cluster:** the catalog elected no leader after a move whose `set-address` commands ran, against the manual, while a learner or a voter that had missed a removal was stopped (seen on real processes, cause unknown); a dead member that is given its unchanged address; one empty disk beside one that missed a `node add`; proposals that never expire; `http-address` and `bind-address` after `set-address`; a directory in which an older release removed nodes; `node remove --data-dir` with another cluster's `--address`.
 - **Timers:** an outage note that an older release never closes, or that a new leader drops before its catalog has the stream; reads while that note waits for a full volume.
 - **Memory and space:** forwarding's `ANSWER` frames, which are in no pool; `UsageTotals` when streams are created and removed repeatedly; storage quotas at their defaults; queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
 - **Versions:** the limits of 800 and 1,000 entries; generators that are seeded through WASI during the warm-up; gaps in a source's mark (known/09).
@@ -46,6 +46,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [admin6/03](bug-admin6-03.md) | partly fixed | `CommandsTest.revocationBeforeClusterVersion3IsRemembered`, `CommandsTest.revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3` (fails) |
 | [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
 | [backup9/06](bug-backup9-06.md) | tried and failed | `CommandsTest.restoreByTheReleasedCommandOmitsATokenRevokedBeforeClusterVersion3` (fails) |
+| [budgets11/01](bug-budgets11-01.md) | partly fixed | `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`, `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` (fails) |
+| [budgets11/02](bug-budgets11-02.md) | not reached | None |
+| [budgets11/03](bug-budgets11-03.md) | not reached | None |
 | [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails), `DataLossTest.unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber` (fails) |
 | [C9](bug-C9.md) | no fix possible | `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition` (fails) |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
@@ -84,7 +87,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine/14](bug-engine-14.md) | no fix possible | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
 | [expelled-member](bug-expelled-member.md) | partly fixed | `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`, `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` (fails) |
 | [fatigue-edge](bug-fatigue-edge.md) | partly fixed | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt`, `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakDoNotEndIt` (fails) |
+| [fixes11/03](bug-fixes11-03.md) | not reached | `TimeTest.restartDoesNotConsumeTheHoldOfAStream` (fails) |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
+| [history11/01](bug-history11-01.md) | not reached | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` (fails) |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
 | [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
 | [J15](suspected-engine-bugs.md) | not reproduced | None |
@@ -112,6 +117,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator5/06](bug-operator5-06.md) | partly fixed | `BackupRacesTest.restoreKeepsTheTimeOfNodesThatReportNone` (fails) |
 | [pending-upgrade-engine](bug-pending-upgrade-engine.md) | not reproduced | None |
 | [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
+| [simulator/02](bug-simulator-02.md) | not reached | `InterruptedInitTest.reportsNoClusterThatACrashUndoes` (fails), `InterruptedInitTest.createsTheClusterInAnotherInit` |
 | [storage6/02](bug-storage6-02.md) | partly fixed | `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog`, `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
 | [tools6/04](bug-tools6-04.md) | no fix possible | `InputOptionsTest.rowMayHaveColumnNamesBelowNumbers` (fails) |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
@@ -265,6 +271,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine/12](bug-engine-12.md) | fixed | `RolloutTest.putStateMustHaveTheLayoutOfItsKey`, `LifecycleCommandsTest.importRefusesStatesThatAreOlderThanAnUpgradeOrAReset` |
 | [engine/13](bug-engine-13.md) | fixed | `RebuildTest.trappedTimerRunsOnlyWhenItIsResubmitted`, `RebuildTest.firesAnEarlierTimerWithTheIdOfOneThatTrapped` |
 | [expired-group-truncation](bug-expired-group-truncation.md) | fixed | `UncleanElectionTest.truncationIsReportedAfterTheGroupHasExpired` |
+| [fixes11/01](bug-fixes11-01.md) | fixed | `SinkRecoveryTest.sighupAfterSigtermDoesNotChangeTheExitStatus` |
+| [fixes11/02](bug-fixes11-02.md) | fixed | `ClusterDirectoryTest.removalKeepsTheOwnerAndPermissionsOfTheCredentials` |
 | [former-voter-wait](bug-former-voter-wait.md) | fixed | `HistoryCopyTest.moveDoesNotWaitForFormerVotersThatHaveRestarted` |
 | [history9/01](bug-history9-01.md) | fixed | `HistoryCopyTest.repairWaitsForTheSourceThatARebuiltReplicaWaitsFor` |
 | [history9/02](bug-history9-01.md) | fixed | `HistoryCopyTest.runningCopyAsksTheReplicaThatAMoveHasAdded` |

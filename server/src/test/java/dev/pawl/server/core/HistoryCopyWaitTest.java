@@ -91,6 +91,23 @@ class HistoryCopyWaitTest {
     checkCopyIsComplete(5);
   }
 
+  @Test
+  @ExpectedFailure(value = "history11/01", message = "leaders beside the dead new node")
+  void partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied() {
+    startCopyToNewNode();
+
+    cluster.kill(4);
+    cluster.events.runFor(8_000);
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.events.runFor(60_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .isNotEmpty()
+        .as("leaders beside the dead new node")
+        .doesNotContain(0);
+  }
+
   private void checkOutageOfTheNewNode(long outageMillis) {
     startCopyToNewNode();
 
