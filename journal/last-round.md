@@ -90,6 +90,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [fixes11/03](bug-fixes11-03.md) | not reached | `TimeTest.restartDoesNotConsumeTheHoldOfAStream` (fails) |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history11/01](bug-history11-01.md) | not reached | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` (fails) |
+| [history11/02](bug-history11-02.md) | not reached | None |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
 | [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
 | [J15](suspected-engine-bugs.md) | not reproduced | None |
