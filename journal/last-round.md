@@ -119,6 +119,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [pending-upgrade-engine](bug-pending-upgrade-engine.md) | not reproduced | None |
 | [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
 | [simulator/02](bug-simulator-02.md) | not reached | `InterruptedInitTest.reportsNoClusterThatACrashUndoes` (fails), `InterruptedInitTest.createsTheClusterInAnotherInit` |
+| [simulator/03](bug-simulator-03.md) | not reached | None |
 | [storage6/02](bug-storage6-02.md) | partly fixed | `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog`, `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
 | [tools6/04](bug-tools6-04.md) | no fix possible | `InputOptionsTest.rowMayHaveColumnNamesBelowNumbers` (fails) |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
