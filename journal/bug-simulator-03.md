@@ -1,7 +1,7 @@
-# simulator/03: a revoked token's invalid deploy gets INVALID_MODULE
+# simulator/03: a removed tenant's invalid deploy gets INVALID_MODULE
 
-- **Found by:** `pawl verify simulate --seed 3220309` at ab6b67f3, as a violation of `ANSWERS_ARE_TRUE`.
-- **How it showed:** A tenant's removal had an unknown outcome. Its token then got `PERMISSION_DENIED`, and later `INVALID_MODULE` for a deploy of an invalid binary. Neither request had an effect. It was not tried on real processes.
+- **Found by:** `pawl verify simulate --seed 3220309` and `--seed 3240553` at ab6b67f3, as violations of `ANSWERS_ARE_TRUE`.
+- **How it showed:** A tenant's removal had an unknown outcome. Its token then got `PERMISSION_DENIED`, and later `INVALID_MODULE` for a deploy of an invalid binary. In the second seed the removal had succeeded, and the operator's deploy got that code instead of `NOT_FOUND`. No request had an effect. It was not tried on real processes.
 - **Cause:** By reading, `CatalogService.validateModule` authorizes against its own catalog, and `ModuleValidator` refuses without confirming the leadership. So a deposed leader can answer.
 - **State:** No fix was tried, for lack of time.
 - **Test:** None.
