@@ -41,7 +41,37 @@ public enum ClusterFeature {
   /** Partitions take {@link PartitionRequest.RecordCompletion}. */
   RECORDED_COMPLETIONS(3),
   /** The group that applies a request checks the ids, layout or version that the request names. */
-  TARGET_CHECKS(3);
+  TARGET_CHECKS(3),
+
+  /** A sequence's identity includes an epoch, and a key's row has hashes of payloads. */
+  SEQUENCE_EPOCHS(4),
+
+  /** A put may be conditional on an instance's etag. */
+  INSTANCE_ETAGS(4),
+
+  /** A partition logs the outages of its streams, and the end of each hold of timers. */
+  LOGGED_OUTAGES(4),
+
+  /** A module version has the layout that its binary declares. */
+  DECLARED_LAYOUTS(4),
+
+  /** The catalog stores where each connector starts in a stream or a subscription. */
+  CONNECTOR_BINDINGS(4),
+
+  /** Every replica stores the inputs of every entry. */
+  COMPLETE_ENTRIES(4),
+
+  /** An accepted loss starts a new incarnation of the cluster. */
+  INCARNATIONS(4),
+
+  /** A restart may prove from a marker in shared memory that its disk is current. */
+  PROVEN_RESTARTS(4),
+
+  /** The catalog may cast the vote of a partition's silent voter. */
+  TAKEOVERS(4),
+
+  /** Module versions may have the execution level of this name. */
+  THIRD_SCRIPT_ENGINE(4);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Pawl
-  version: 0.2.0
+  version: 0.3.0
   description: >-
     Every node serves this API, and forwards requests as needed. A query parameter, request body or Idempotency-Key that an operation does not
     list gets status 400. Conditional headers such as If-Match are not supported, and get status 412.

@@ -29,7 +29,7 @@ class ClusterVersionTest {
         .allMatch(mark -> mark.nodeId() == 1);
 
     cluster.callCatalog(new RemoveNodes(List.of(4)));
-    cluster.waitUntil(status -> status.clusterVersion() == 3);
+    cluster.waitUntil(status -> status.clusterVersion() == 4);
     cluster.events.runFor(3_000);
     assertThat(cluster.callNode(1, new GetNodeStatus()).diskMarks()).hasSize(3);
   }
@@ -42,7 +42,7 @@ class ClusterVersionTest {
 
     TestCluster.assertFails(
         ErrorCode.INVALID_ARGUMENT,
-        "the cluster has version 3, but node 4 supports at most 1",
+        "the cluster has version 4, but node 4 supports at most 1",
         () -> cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4)))));
   }
 }
