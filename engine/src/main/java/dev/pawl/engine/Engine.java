@@ -141,6 +141,7 @@ public final class Engine implements StateMachine.Factory {
     long nowNanos = loop.scheduler().getNowNanos();
     if (nowNanos >= nextBudgetUpdateNanos) {
       nextBudgetUpdateNanos = nowNanos + BUDGET_UPDATE_INTERVAL_NANOS;
+      loop.directory().dropEvictedModules();
       loop.budget().setAvailableBytes(loop.memory().getInstanceBytes() / config.loopCount());
     }
   }

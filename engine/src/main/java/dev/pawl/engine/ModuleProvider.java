@@ -13,4 +13,9 @@ public interface ModuleProvider {
   default boolean isLoading() {
     return false;
   }
+
+  /** Returns how many modules were evicted. When it rises, callers drop those that they hold. */
+  default long getEvictionCount() {
+    return 0;
+  }
 }

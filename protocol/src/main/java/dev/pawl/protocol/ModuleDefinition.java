@@ -138,6 +138,13 @@ public record ModuleDefinition(
     return versions.get(versions.size() - 1);
   }
 
+  /** Returns whether new instances may run {@code version}, which nodes therefore keep loaded. */
+  public boolean isActive(Version version) {
+    Rollout rollout = findRunningRollout();
+    return version.number() == getCurrentVersion().number()
+        || (rollout != null && version.number() == rollout.previousVersion());
+  }
+
   public @Nullable Rollout findRunningRollout() {
     return lastRollout != null && lastRollout.isRunning() ? lastRollout : null;
   }

@@ -49,6 +49,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -293,9 +294,8 @@ public final class NodeServer implements AutoCloseable {
     }
 
     @Override
-    public EngineConfig createEngineConfig(long loopInstanceBytes) {
-      return heapPlan.createEngineConfig(
-          () -> pools.modules().getUsedAmount() + storage.getIndexBytes());
+    public EngineConfig createEngineConfig(long loopInstanceBytes, LongSupplier moduleBytes) {
+      return heapPlan.createEngineConfig(() -> moduleBytes.getAsLong() + storage.getIndexBytes());
     }
 
     @Override

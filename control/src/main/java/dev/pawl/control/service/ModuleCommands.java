@@ -375,19 +375,25 @@ final class ModuleCommands {
             subscriptions));
   }
 
-  /** Counts each distinct pair of a binary, or its image if larger, and a configuration. */
+  /**
+   * Counts each distinct pair of a binary and a configuration. An active version's binary counts as
+   * its image, if that is larger.
+   */
   static long computeModuleBytes(Catalog catalog, TenantRow tenant) {
     Map<CodeId, Integer> sizesByCode = new HashMap<>();
     long expiredCount = 0;
     for (StreamRow stream : catalog.getStreams(tenant)) {
-      for (ModuleDefinition.Version version : stream.getVersions()) {
-        if (version.isExpired()) {
-          expiredCount++;
-        } else {
-          sizesByCode.merge(
-              version.getCodeId(),
-              Math.max(version.sizeBytes(), version.imageBytes()) + version.configBytes(),
-              Math::max);
+      for (ModuleDefinition module : stream.definition().modules()) {
+        for (ModuleDefinition.Version version : module.versions()) {
+          if (version.isExpired()) {
+            expiredCount++;
+          } else {
+            int imageBytes = module.isActive(version) ? version.imageBytes() : 0;
+            sizesByCode.merge(
+                version.getCodeId(),
+                Math.max(version.sizeBytes(), imageBytes) + version.configBytes(),
+                Math::max);
+          }
         }
       }
     }

@@ -5,8 +5,8 @@ import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.sandbox.Callback;
@@ -31,17 +31,23 @@ public final class ModuleValidator {
   private static final long MAX_UNANSWERED_BYTES_PER_TENANT = 64 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
-  /** The modules that the node has loaded, and charged to the pool. Thread-safe. */
+  /** The modules that the node has charged to the pool. Thread-safe. */
   public interface LoadedModules {
-    /** Returns null unless the tenant itself has used {@code code}. */
+    /** Returns null unless {@code code} is loaded and active, and the tenant itself has used it. */
     @Nullable GuestModule findTenantModule(int tenantId, CodeId code);
 
-    @Nullable GuestModule findModule(CodeId code);
+    boolean isCharged(CodeId code);
+
+    /**
+     * Keeps {@code module} charged and loaded until the result runs, so that the catalog's version
+     * takes it over without a gap. Throws a {@link PawlException} if it does not fit in the pool.
+     */
+    Runnable reserveModule(int tenantId, CodeId code, Source source, GuestModule module);
   }
 
   /** What a version is loaded from. */
-  record Source(byte[] wasm, ExecutionLevel level, byte[] config) {
-    int getSizeBytes() {
+  public record Source(byte[] wasm, ExecutionLevel level, byte[] config) {
+    public int getSizeBytes() {
       return wasm.length + config.length;
     }
   }
@@ -120,8 +126,8 @@ public final class ModuleValidator {
     return pool;
   }
 
-  boolean isLoaded(CodeId code) {
-    return loadedModules.findModule(code) != null;
+  boolean isCharged(CodeId code) {
+    return loadedModules.isCharged(code);
   }
 
   /**
@@ -196,17 +202,12 @@ public final class ModuleValidator {
       if (loaded != null) {
         return () -> upload.onValid().accept(new ValidModule(source, code), responder);
       }
-      long sizeBytes = source.getSizeBytes() + module.getLoadedBytes();
-      Failure refusal = pool.acquireOrRefuse(upload.tenantId(), sizeBytes);
-      if (refusal != null) {
-        return () ->
-            responder.fail(
-                ErrorCode.QUOTA_EXCEEDED,
-                refusal.message() + "; remove a module, or raise memory-mib");
-      }
-      Runnable release = () -> pool.release(upload.tenantId(), sizeBytes);
-      return () ->
-          upload.onValid().accept(new ValidModule(source, code), responder.whenAnswered(release));
+      Runnable release = loadedModules.reserveModule(upload.tenantId(), codeId, source, module);
+      // The node's copy of the catalog gets the version at the end of the turn that answers.
+      Responder releasing = responder.whenAnswered(() -> loopExecutor.execute(release));
+      return () -> upload.onValid().accept(new ValidModule(source, code), releasing);
+    } catch (PawlException e) {
+      return () -> responder.fail(e.toFailure());
     } catch (InvalidModuleException e) {
       return () -> responder.fail(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {

@@ -8,12 +8,13 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.ExecutionLevel;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class RestoreAdmission {
   private final Map<String, Integer> binarySizesBySha256 = new HashMap<>();
 
   /** The restore's modules that the pool does not count yet. */
-  private final Set<CodeId> unloadedCodes = new HashSet<>();
+  private final Map<CodeId, Long> sourceBytesByUnchargedCode = new HashMap<>();
 
   /** Outlives a restore that timed out, so that the next one does not measure them again. */
   private final Map<CodeId, Long> loadedBytesByCode = new HashMap<>();
@@ -40,28 +41,38 @@ final class RestoreAdmission {
 
   void onRestoreBegun() {
     binarySizesBySha256.clear();
-    unloadedCodes.clear();
+    sourceBytesByUnchargedCode.clear();
     freeBytes = 0;
   }
 
   /**
-   * Loads the request's modules in the background, one at a time, and then passes the refusal or
-   * null to {@code onMeasured}.
+   * Loads the request's active versions in the background, one at a time, and then passes the
+   * refusal or null to {@code onMeasured}.
    */
   void measureModules(
       RestoreObjects request, Catalog catalog, Consumer<@Nullable Failure> onMeasured) {
     request
         .binaries()
         .forEach(binary -> binarySizesBySha256.put(Secrets.computeSha256(binary), binary.length));
-    measureCodes(
-        request.streams().stream()
-            .flatMap(stream -> stream.modules().stream())
-            .flatMap(module -> module.versions().stream())
-            .filter(version -> !version.isExpired())
-            .map(ModuleDefinition.Version::getCodeId)
-            .iterator(),
-        catalog,
-        onMeasured);
+    List<CodeId> activeCodes = new ArrayList<>();
+    for (StreamDefinition stream : request.streams()) {
+      for (ModuleDefinition module : stream.modules()) {
+        for (ModuleDefinition.Version version : module.versions()) {
+          if (module.isActive(version)) {
+            activeCodes.add(version.getCodeId());
+          } else if (!version.isExpired()) {
+            addCode(version.getCodeId(), version.sizeBytes() + version.configBytes());
+          }
+        }
+      }
+    }
+    measureCodes(activeCodes.iterator(), catalog, onMeasured);
+  }
+
+  private void addCode(CodeId code, long sourceBytes) {
+    binarySizesBySha256.remove(code.sha256());
+    binarySizesBySha256.remove(code.configSha256());
+    sourceBytesByUnchargedCode.put(code, sourceBytes);
   }
 
   private void measureCodes(
@@ -74,10 +85,8 @@ final class RestoreAdmission {
           || (code.hasConfig() && catalog.findBinary(code.configSha256()) == null)) {
         continue; // No node can load it.
       }
-      binarySizesBySha256.remove(code.sha256());
-      binarySizesBySha256.remove(code.configSha256());
-      unloadedCodes.add(code);
-      if (!loadedBytesByCode.containsKey(code) && !validator.isLoaded(code)) {
+      addCode(code, binary.wasm().length + catalog.getConfig(code).length);
+      if (!loadedBytesByCode.containsKey(code) && !validator.isCharged(code)) {
         ModuleValidator.Source source =
             new ModuleValidator.Source(
                 binary.wasm(),
@@ -118,9 +127,11 @@ final class RestoreAdmission {
   }
 
   private long getRequiredBytes() {
-    unloadedCodes.removeIf(validator::isLoaded);
+    sourceBytesByUnchargedCode.keySet().removeIf(validator::isCharged);
     return validator.getPool().getUsedAmount()
         + binarySizesBySha256.values().stream().mapToLong(Integer::longValue).sum()
-        + unloadedCodes.stream().mapToLong(code -> loadedBytesByCode.getOrDefault(code, 0L)).sum();
+        + sourceBytesByUnchargedCode.entrySet().stream()
+            .mapToLong(entry -> loadedBytesByCode.getOrDefault(entry.getKey(), entry.getValue()))
+            .sum();
   }
 }

@@ -63,8 +63,11 @@ class RestoreAdmissionTest implements ModuleValidator.LoadedModules, Clock {
                 .map(version -> new BinaryRow(version.sha256(), new byte[BINARY_BYTES]))
                 .map(row -> new Mutation(row, false))
                 .toList());
-    var module = new ModuleDefinition(1, "m", versions);
-    var stream = new StreamDefinition(1, 1, "acme", "s", false, List.of(module), List.of());
+    List<ModuleDefinition> modules =
+        versions.stream()
+            .map(version -> new ModuleDefinition(version.number(), "m", List.of(version)))
+            .toList();
+    var stream = new StreamDefinition(1, 1, "acme", "s", false, modules, List.of());
     Queue<Runnable> loopTasks = new ArrayDeque<>();
     var validator =
         new ModuleValidator(
@@ -94,9 +97,15 @@ class RestoreAdmissionTest implements ModuleValidator.LoadedModules, Clock {
   }
 
   @Override
-  public @Nullable GuestModule findModule(CodeId code) {
+  public boolean isCharged(CodeId code) {
     lookupCount++;
-    return null;
+    return false;
+  }
+
+  @Override
+  public Runnable reserveModule(
+      int tenantId, CodeId code, ModuleValidator.Source source, GuestModule module) {
+    throw new AssertionError("a restore reserves no module");
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class StreamDirectory {
   private final TreeMap<Integer, Long> restoreEpochsByStreamId = new TreeMap<>();
 
   private boolean isWarm;
+  private long evictionCount;
 
   StreamDirectory(ModuleProvider provider, EngineMetrics metrics, Scheduler scheduler) {
     this.provider = provider;
@@ -56,6 +57,15 @@ public final class StreamDirectory {
       metrics.getRollouts().dropOutdated(definitions);
       // A throttled tenant runs nothing that would look its quotas up.
       tenantsById.values().forEach(this::updateQuotas);
+    }
+  }
+
+  /** Lets the collector free the modules that the provider has evicted. */
+  public void dropEvictedModules() {
+    long providerCount = provider.getEvictionCount();
+    if (evictionCount != providerCount) {
+      evictionCount = providerCount;
+      streamsById.clear();
     }
   }
 

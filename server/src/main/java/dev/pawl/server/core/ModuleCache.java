@@ -11,6 +11,7 @@ import dev.pawl.control.service.TenantExecutor;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.PawlException;
@@ -19,64 +20,90 @@ import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.InvalidModuleException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads each {@link CodeId} of the catalog once, in the background. Any thread may call {@link
- * #findModule}, and only the control loop the other methods.
+ * Loads the catalog's modules in the background: active versions in advance, and others when an
+ * instance or a replay needs them. Thread-safe.
+ *
+ * <p>The pool is charged for a version as soon as the catalog has it, with an estimate until it is
+ * loaded, and decides which deploys are admitted. The cache also bounds what it holds by unloading,
+ * since a node cannot refuse the catalog of a leader that has more memory.
  */
 final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleCache.class);
   private static final long PRELOAD_RETENTION_MILLIS = 30_000;
   private static final ExecutionLevel[] LEVELS = ExecutionLevel.values();
 
+  /** Compiled code takes up to about this multiple of a compiler's binary. */
+  private static final int CODE_EXPANSION_FACTOR = 4;
+
+  /** The cache may exceed the pool's capacity by that capacity divided by this. */
+  private static final int ON_DEMAND_DIVISOR = 4;
+
   /** A module that tenants share is charged to the first. */
-  private final class Slot {
+  private static final class Slot {
+    final CodeId code;
     final int tenantId;
-    final CompletableFuture<@Nullable Void> loadEnd = new CompletableFuture<>();
-    final Set<Integer> userTenantIds = ConcurrentHashMap.newKeySet();
+    final byte[] wasm;
+    final byte[] config;
+    final Set<Integer> userTenantIds = new HashSet<>();
     int referenceCount;
+    int activeReferenceCount;
+
+    /** An estimate until the first load. */
+    long loadedBytes;
+
+    long chargedBytes;
     volatile @Nullable GuestModule module;
-    private long chargedBytes;
-    private boolean isRemoved;
+    @Nullable CompletableFuture<@Nullable Void> loadEnd;
+    boolean isRequested;
+    boolean isInvalid;
 
-    Slot(int tenantId) {
+    Slot(CodeId code, int tenantId, byte[] wasm, byte[] config, int imageBytes) {
+      this.code = code;
       this.tenantId = tenantId;
+      this.wasm = wasm;
+      this.config = config;
+      loadedBytes = (long) CODE_EXPANSION_FACTOR * wasm.length + imageBytes;
     }
 
-    synchronized void setModule(GuestModule loaded, int sourceBytes) {
-
-      chargedBytes = isRemoved ? 0 : sourceBytes + loaded.getLoadedBytes();
-      pool.charge(tenantId, chargedBytes);
-      module = loaded;
-    }
-
-    synchronized boolean isRemoved() {
-      return isRemoved;
-    }
-
-    synchronized void release() {
-      isRemoved = true;
-      pool.release(tenantId, chargedBytes);
+    int getSourceBytes() {
+      return wasm.length + config.length;
     }
   }
+
+  private record Reference(Slot slot, boolean isActive) {}
 
   private final GuestRuntime runtime;
   private final Pool pool;
   private final TenantExecutor backgroundExecutor;
   private final Map<CodeId, Slot> slotsByCode = new ConcurrentHashMap<>();
-  private final Map<Integer, List<CodeId>> codesByStreamId = new HashMap<>();
-  private final Map<Integer, CodeId> preloadsByTenantId = new HashMap<>();
-  private final AtomicInteger loadingCount = new AtomicInteger();
+  private final Map<Integer, List<Reference>> referencesByStreamId = new HashMap<>();
+  private final Map<Integer, Reference> preloadsByTenantId = new HashMap<>();
+
+  /** In the order of their loads. */
+  private final SequencedSet<Slot> loadedSlots = new LinkedHashSet<>();
+
+  private final AtomicInteger advanceLoadCount = new AtomicInteger();
+  private final AtomicLong evictionCount = new AtomicLong();
+  private final AtomicLong sourceBytes = new AtomicLong();
+  private final AtomicLong loadedBytes = new AtomicLong();
 
   ModuleCache(GuestRuntime runtime, Pool pool, TenantExecutor backgroundExecutor) {
     this.pool = pool;
@@ -87,13 +114,44 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   @Override
   public @Nullable GuestModule findModule(CodeId code) {
     Slot slot = slotsByCode.get(code);
-    return slot == null ? null : slot.module;
+    GuestModule module = slot == null ? null : slot.module;
+    if (slot != null && module == null) {
+      requestLoad(slot);
+    }
+    return module;
   }
 
   @Override
-  public @Nullable GuestModule findTenantModule(int tenantId, CodeId code) {
+  public synchronized @Nullable GuestModule findTenantModule(int tenantId, CodeId code) {
     Slot slot = slotsByCode.get(code);
-    return slot == null || !slot.userTenantIds.contains(tenantId) ? null : slot.module;
+    return slot != null && slot.activeReferenceCount > 0 && slot.userTenantIds.contains(tenantId)
+        ? slot.module
+        : null;
+  }
+
+  @Override
+  public boolean isCharged(CodeId code) {
+    return slotsByCode.containsKey(code);
+  }
+
+  @Override
+  public synchronized Runnable reserveModule(
+      int tenantId, CodeId code, ModuleValidator.Source source, GuestModule module) {
+    long sizeBytes = source.getSizeBytes() + module.getLoadedBytes();
+    Failure refusal = pool.acquireOrRefuse(tenantId, sizeBytes);
+    if (refusal != null) {
+      throw isLoading()
+          ? new PawlException(
+              ErrorCode.UNAVAILABLE, refusal.message() + ", while modules are still being loaded")
+          : new PawlException(
+              ErrorCode.QUOTA_EXCEEDED,
+              refusal.message() + "; remove a module, or raise memory-mib");
+    }
+    pool.release(tenantId, sizeBytes);
+    Slot slot = getOrCreateSlot(tenantId, code, source.wasm(), source.config(), 0);
+    Reference reference = addReference(slot, /* isActive= */ true);
+    storeModule(slot, module);
+    return () -> release(reference);
   }
 
   TenantExecutor getExecutor() {
@@ -102,29 +160,43 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
 
   @Override
   public boolean isLoading() {
-    return loadingCount.get() > 0;
+    return advanceLoadCount.get() > 0;
   }
 
-  /**
-   * Loads the versions that a stream has in {@code catalog}, newest first, and drops its others.
-   */
-  void updateStream(int streamId, Catalog catalog) {
-    List<CodeId> previousCodes = codesByStreamId.remove(streamId);
+  @Override
+  public long getEvictionCount() {
+    return evictionCount.get();
+  }
+
+  /** Returns the size of all binaries and configurations, and of the modules that are loaded. */
+  long getResidentBytes() {
+    return sourceBytes.get() + loadedBytes.get();
+  }
+
+  /** Retains the versions that a stream has in {@code catalog}, and drops its others. */
+  synchronized void updateStream(int streamId, Catalog catalog) {
+    List<Reference> previous = referencesByStreamId.remove(streamId);
     StreamRow stream = catalog.findStreamRow(streamId);
     if (stream != null) {
-      List<CodeId> codes =
-          stream.getVersions().reversed().stream()
-              .filter(version -> !version.isExpired())
-              .map(ModuleDefinition.Version::getCodeId)
-              .toList();
-      for (CodeId code : codes) {
-        BinaryRow binary = requireNonNull(catalog.findBinary(code.sha256()));
-        retain(stream.definition().tenantId(), code, binary, catalog.getConfig(code));
+      int tenantId = stream.definition().tenantId();
+      List<Reference> references = new ArrayList<>();
+      for (ModuleDefinition module : stream.definition().modules()) {
+        for (ModuleDefinition.Version version : module.versions()) {
+          if (!version.isExpired()) {
+            CodeId code = version.getCodeId();
+            byte[] wasm = requireNonNull(catalog.findBinary(code.sha256())).wasm();
+            Slot slot =
+                getOrCreateSlot(
+                    tenantId, code, wasm, catalog.getConfig(code), version.imageBytes());
+            references.add(addReference(slot, module.isActive(version)));
+          }
+        }
       }
-      codesByStreamId.put(streamId, codes);
+      referencesByStreamId.put(streamId, references);
+      references.stream().filter(Reference::isActive).forEach(it -> loadInAdvance(it.slot()));
     }
-    if (previousCodes != null) {
-      previousCodes.forEach(this::release);
+    if (previous != null) {
+      previous.forEach(this::release);
     }
   }
 
@@ -133,55 +205,172 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
    *
    * @param onEnd may run on any thread
    */
-  void preload(PreloadModule request, Catalog catalog, Timers timers, Runnable onEnd) {
+  synchronized void preload(PreloadModule request, Catalog catalog, Timers timers, Runnable onEnd) {
     CodeId code = request.code();
     BinaryRow binary = catalog.findBinary(code.sha256());
     if (binary == null) {
       throw new PawlException(ErrorCode.UNAVAILABLE, "this node lacks binary " + code.sha256());
     }
-    var _ = retain(request.tenantId(), code, binary, request.config()).loadEnd.thenRun(onEnd);
-    CodeId previous = preloadsByTenantId.put(request.tenantId(), code);
+    int tenantId = request.tenantId();
+    Slot slot = getOrCreateSlot(tenantId, code, binary.wasm(), request.config(), 0);
+    Reference previous = preloadsByTenantId.put(tenantId, addReference(slot, /* isActive= */ true));
     if (previous != null) {
       release(previous);
     }
-    int tenantId = request.tenantId();
-    timers.schedule(
-        PRELOAD_RETENTION_MILLIS,
-        () -> {
-          if (preloadsByTenantId.remove(tenantId, code)) {
-            release(code);
-          }
-        });
+    loadInAdvance(slot);
+    if (slot.loadEnd == null) {
+      onEnd.run();
+    } else {
+      var _ = slot.loadEnd.thenRun(onEnd);
+    }
+    timers.schedule(PRELOAD_RETENTION_MILLIS, () -> endPreload(tenantId, code));
   }
 
-  private Slot retain(int tenantId, CodeId code, BinaryRow binary, byte[] config) {
-    Slot slot = slotsByCode.computeIfAbsent(code, _ -> new Slot(tenantId));
-    slot.userTenantIds.add(tenantId);
-    if (slot.referenceCount++ == 0) {
-      loadingCount.incrementAndGet();
-      backgroundExecutor.execute(tenantId, () -> load(code, binary.wasm(), config, slot));
+  private synchronized void endPreload(int tenantId, CodeId code) {
+    Reference reference = preloadsByTenantId.get(tenantId);
+    if (reference != null && reference.slot().code.equals(code)) {
+      preloadsByTenantId.remove(tenantId);
+      release(reference);
     }
+  }
+
+  private Slot getOrCreateSlot(
+      int tenantId, CodeId code, byte[] wasm, byte[] config, int imageBytes) {
+    Slot slot =
+        slotsByCode.computeIfAbsent(code, _ -> new Slot(code, tenantId, wasm, config, imageBytes));
+    slot.userTenantIds.add(tenantId);
     return slot;
   }
 
-  private void release(CodeId code) {
-    Slot slot = requireNonNull(slotsByCode.get(code));
+  private Reference addReference(Slot slot, boolean isActive) {
+    if (slot.referenceCount++ == 0) {
+      sourceBytes.addAndGet(slot.getSourceBytes());
+    }
+    slot.activeReferenceCount += isActive ? 1 : 0;
+    updateCharge(slot);
+    return new Reference(slot, isActive);
+  }
+
+  private synchronized void release(Reference reference) {
+    Slot slot = reference.slot();
+    if (reference.isActive() && --slot.activeReferenceCount == 0) {
+      unload(slot);
+    }
     if (--slot.referenceCount == 0) {
-      slotsByCode.remove(code);
-      slot.release();
+      unload(slot);
+      slotsByCode.remove(slot.code);
+      sourceBytes.addAndGet(-slot.getSourceBytes());
+    }
+    updateCharge(slot);
+  }
+
+  private void updateCharge(Slot slot) {
+    long sizeBytes =
+        (slot.referenceCount > 0 ? slot.getSourceBytes() : 0)
+            + (slot.activeReferenceCount > 0 ? slot.loadedBytes : 0);
+    pool.charge(slot.tenantId, sizeBytes - slot.chargedBytes);
+    slot.chargedBytes = sizeBytes;
+  }
+
+  private synchronized void requestLoad(Slot slot) {
+    if (slot.module == null) {
+      slot.isRequested = true;
+      var _ = startLoad(slot);
     }
   }
 
-  private void load(CodeId code, byte[] wasm, byte[] config, Slot slot) {
-    try {
-      if (!slot.isRemoved()) {
-        slot.setModule(
-            runtime.load(wasm, LEVELS[code.executionLevel()], config), wasm.length + config.length);
-      }
-    } catch (InvalidModuleException e) {
-      LOG.error("This build refuses deployed module {}, so its messages wait", code, e);
+  private void loadInAdvance(Slot slot) {
+    CompletableFuture<@Nullable Void> loadEnd = startLoad(slot);
+    if (loadEnd != null) {
+      advanceLoadCount.incrementAndGet();
+      var _ = loadEnd.thenRun(advanceLoadCount::decrementAndGet);
     }
-    loadingCount.decrementAndGet();
-    slot.loadEnd.complete(null);
+  }
+
+  /** Returns null if the slot needs no further load. */
+  private @Nullable CompletableFuture<@Nullable Void> startLoad(Slot slot) {
+    if (slot.module != null || slot.loadEnd != null || slot.isInvalid) {
+      return null;
+    }
+    CompletableFuture<@Nullable Void> loadEnd = new CompletableFuture<>();
+    slot.loadEnd = loadEnd;
+    backgroundExecutor.execute(
+        slot.tenantId,
+        () -> {
+          load(slot);
+          loadEnd.complete(null);
+        });
+    return loadEnd;
+  }
+
+  private void load(Slot slot) {
+    synchronized (this) {
+      if (!isNeeded(slot)) {
+        slot.loadEnd = null;
+        return;
+      }
+    }
+    GuestModule module = null;
+    try {
+      module = runtime.load(slot.wasm, LEVELS[slot.code.executionLevel()], slot.config);
+    } catch (InvalidModuleException e) {
+      LOG.error("This build refuses deployed module {}, so its messages wait", slot.code, e);
+    }
+    synchronized (this) {
+      slot.loadEnd = null;
+      slot.isInvalid = module == null;
+      if (module != null) {
+        storeModule(slot, module);
+      }
+    }
+  }
+
+  private static boolean isNeeded(Slot slot) {
+    return slot.module == null
+        && slot.referenceCount > 0
+        && (slot.activeReferenceCount > 0 || slot.isRequested);
+  }
+
+  /** A module that a caller waits for always stays. Another stays if it evicts no active one. */
+  private void storeModule(Slot slot, GuestModule module) {
+    if (!isNeeded(slot)) {
+      return;
+    }
+    slot.loadedBytes = module.getLoadedBytes();
+    updateCharge(slot);
+    evictUntilFits(slot.loadedBytes, other -> other.activeReferenceCount == 0);
+    if (slot.isRequested && pool.getUsedAmount() > pool.getCapacity()) {
+      evictUntilFits(slot.loadedBytes, _ -> true);
+    }
+    if (slot.isRequested || hasRoom(slot.loadedBytes)) {
+      slot.isRequested = false;
+      slot.module = module;
+      loadedSlots.add(slot);
+      loadedBytes.addAndGet(slot.loadedBytes);
+    }
+  }
+
+  private void evictUntilFits(long sizeBytes, Predicate<Slot> isEvictable) {
+    if (hasRoom(sizeBytes)) {
+      return;
+    }
+    for (Slot slot : loadedSlots.stream().filter(isEvictable).toList()) {
+      if (!hasRoom(sizeBytes)) {
+        unload(slot);
+        evictionCount.incrementAndGet();
+      }
+    }
+  }
+
+  private boolean hasRoom(long sizeBytes) {
+    long freeBytes = Math.max(0, pool.getCapacity() - sourceBytes.get());
+    return loadedBytes.get() + sizeBytes - freeBytes <= pool.getCapacity() / ON_DEMAND_DIVISOR;
+  }
+
+  private void unload(Slot slot) {
+    if (loadedSlots.remove(slot)) {
+      slot.module = null;
+      loadedBytes.addAndGet(-slot.loadedBytes);
+    }
   }
 }

@@ -67,7 +67,8 @@ public final class Node {
             new TenantExecutor(environment.getBackgroundExecutor(), clock));
     id = settings.spec().id();
     EngineConfig engineConfig =
-        environment.createEngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
+        environment.createEngineConfig(
+            settings.memoryBudgetBytes() / (loops.size() - 1), modules::getResidentBytes);
     IntakeTick tick =
         new IntakeTick(settings.tick(), settings.spec().id(), clock.getMonotonicNanos());
     StageLatencies stageLatencies = new StageLatencies();

@@ -9,6 +9,7 @@ import dev.pawl.protocol.Pool;
 import dev.pawl.sandbox.GuestRuntime;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** What a {@link Node} needs of the process around it. No method may block. */
 public interface NodeEnvironment extends PeerDirectory {
@@ -27,7 +28,7 @@ public interface NodeEnvironment extends PeerDirectory {
   /**
    * Creates the settings that all partition loops share. A simulated node has no heap to divide.
    */
-  default EngineConfig createEngineConfig(long loopInstanceBytes) {
+  default EngineConfig createEngineConfig(long loopInstanceBytes, LongSupplier moduleBytes) {
     return new EngineConfig(loopInstanceBytes);
   }
 

@@ -38,6 +38,19 @@ class ModuleLoadingTest {
   }
 
   @Test
+  void aDeployedModuleIsChargedWhenItsDeployIsAnswered() {
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.backgroundTaskNanos = 200_000_000;
+    Pool pool = cluster.findProcess(1).modulePool;
+
+    cluster.callCatalog(cluster.createDeploy("gps", false));
+    long chargedBytes = pool.getUsedAmount();
+    cluster.events.runFor(1_000);
+
+    assertThat(chargedBytes).isPositive().isEqualTo(pool.getUsedAmount());
+  }
+
+  @Test
   void aTenantDoesNotWaitForAllModulesOfAnotherAfterARestart() {
     cluster.callCatalog(new CreateTenant("acme"));
     cluster.callCatalog(new CreateTenant("other"));
