@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import dev.pawl.engine.leader.BackupCut;
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.leader.LoopServices;
+import dev.pawl.engine.leader.ProgressWatchdog;
 import dev.pawl.engine.leader.TimerHold;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.RecordCursor;
@@ -30,6 +31,7 @@ final class Partition implements StateMachine {
   private final LoggedStates loggedStates;
   private final RecordApplier applier;
   private final TimerHold timerHold;
+  private final ProgressWatchdog watchdog = new ProgressWatchdog();
   private final BackupCut backupCut;
   private final ApplyThrottle throttle;
   private long chargedTableBytes;
@@ -92,6 +94,11 @@ final class Partition implements StateMachine {
   @Override
   public boolean isWarm() {
     return state.getInstances().isWarm() && loop.directory().pollWarm(state.getRevision());
+  }
+
+  @Override
+  public boolean isStuck() {
+    return watchdog.isStuck(loop.scheduler().getNowNanos());
   }
 
   @Override
@@ -221,7 +228,7 @@ final class Partition implements StateMachine {
   public void onLeadershipGained() {
     loggedStates.checkResolved();
     timerHold.onLeadershipGained(loop.clock().getMonotonicNanos(), loop.clock().getEpochMillis());
-    leader = new Leader(id, replica, state, applier, timerHold, backupCut, loop);
+    leader = new Leader(id, replica, state, applier, timerHold, watchdog, backupCut, loop);
   }
 
   @Override

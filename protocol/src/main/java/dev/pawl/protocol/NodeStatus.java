@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * @param isStopping whether it gives up its leaderships, for a stop or an expired certificate
  * @param skewedClockNodeIds if it leads the catalog, the replicas whose clocks differ from its own
  * @param historyCopyCount the replicas that may still lack history that their peers have
+ * @param stuckGroupIds the partitions that it leads, or has just handed over, in which messages
+ *     time out and none is applied
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -77,7 +79,8 @@ public record NodeStatus(
     boolean isDiskStalled,
     boolean isStopping,
     List<Integer> skewedClockNodeIds,
-    int historyCopyCount) {
+    int historyCopyCount,
+    List<Integer> stuckGroupIds) {
   public static final long NO_CLUSTER = 0;
 
   public ProcessSample toProcessSample() {

@@ -81,6 +81,11 @@ final class Applier implements Replica {
     return isWarm;
   }
 
+  /** See {@link StateMachine#isStuck}. */
+  boolean isStuck() {
+    return stateMachine.isStuck();
+  }
+
   boolean hasAppliedRecentEntries() {
     return log.getCommitIndex() - appliedIndex <= MAX_UNAPPLIED_COUNT;
   }
@@ -174,7 +179,7 @@ final class Applier implements Replica {
         && leader.hasCapacity()
         && log.getCommitIndex() >= startIndex
         && (group.id == ReplicaHost.CATALOG_GROUP_ID
-            || !group.host.storage.isIntakeRateExceeded(group.host.getNowNanos()));
+            || !group.host.storage.isIntakeRateExceeded(group.host.scheduler.getMonotonicTime()));
   }
 
   @Override

@@ -68,7 +68,7 @@ final class Flusher {
     long addedRowBytes = stateMachine.getUncollectedBytes() - lastUncollectedBytes;
     long followerFreeBytes = Objects.requireNonNull(group.getLeader()).getMinFollowerFreeBytes();
     host.storage.addIntakeBytes(
-        Math.max(entryBytes, addedRowBytes), followerFreeBytes, host.getNowNanos());
+        Math.max(entryBytes, addedRowBytes), followerFreeBytes, host.scheduler.getMonotonicTime());
     reserveSpace(stateMachine);
   }
 

@@ -129,7 +129,7 @@ final class Follower {
               unappliedCount,
               confirmationRound,
               isNormal,
-              applier.pollWarm()));
+              applier.pollWarm() && !applier.isStuck()));
       isResponseDue = false;
       reportedIndex = matchIndex;
       hasReportedNormal = isNormal;

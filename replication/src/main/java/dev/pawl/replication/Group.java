@@ -129,6 +129,10 @@ final class Group {
     return applier != null && !(applier.pollWarm() && applier.hasAppliedRecentEntries());
   }
 
+  boolean isStuck() {
+    return applier != null && applier.isStuck();
+  }
+
   /** Returns the target, unless it is older than the one behind the current membership. */
   @Nullable Membership findTargetMembership() {
     return targetMembership != null && targetMembership.version() >= log.getMembership().version()
@@ -420,7 +424,8 @@ final class Group {
         leader != null && leader.isSuspended(),
         leader != null && leader.needsSecondVoter(),
         host.walSyncer.getPendingNanos() >= host.maxStallNanos,
-        historyCopy.isPending());
+        historyCopy.isPending(),
+        isStuck());
   }
 
   void close() {

@@ -91,10 +91,12 @@ final class Handover {
   }
 
   /**
-   * Returns whether no transfer is in progress, and the loop and the disk give no reason for one.
+   * Returns whether no transfer is in progress, and the state machine, the loop and the disk give
+   * no reason for one.
    */
   boolean isIdle() {
     return target == null
+        && !group.isStuck()
         && !host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())
         && !isSlower(host.walSyncer.getDelayNanos(), 0);
   }
@@ -143,6 +145,9 @@ final class Handover {
     }
     if (target == null && leader.isEstablished() && group.isSlowToLead()) {
       startToPreferred(_ -> true, "this replica is cold or has many entries to apply");
+    }
+    if (target == null && group.isStuck()) {
+      startToPreferred(_ -> true, "its waiting messages make no progress");
     }
     if (target == null) {
       return;

@@ -85,7 +85,7 @@ sealed interface Message {
    * The follower's log equals the leader's up to {@code verifiedIndex}.
    *
    * @param unappliedCount the committed entries that its state machine has not applied yet
-   * @param isWarm see {@link Applier#pollWarm}
+   * @param isWarm see {@link Applier#pollWarm}; false while {@link Applier#isStuck}
    */
   record AppendAccepted(
       long verifiedIndex,

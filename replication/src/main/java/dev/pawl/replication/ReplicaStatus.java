@@ -21,6 +21,7 @@ import java.util.List;
  *     voter
  * @param isCopyingHistory whether it may still lack history that its peers have
  * @param isDiskStalled whether a sync of its loop has been pending for five election timeouts
+ * @param isStuck see {@link StateMachine#isStuck}
  */
 public record ReplicaStatus(
     int groupId,
@@ -42,7 +43,8 @@ public record ReplicaStatus(
     boolean isSuspended,
     boolean needsSecondVoter,
     boolean isDiskStalled,
-    boolean isCopyingHistory) {
+    boolean isCopyingHistory,
+    boolean isStuck) {
 
   /** Returns the newest history epoch of which the replica has heard. */
   public long getHistoryEpoch() {

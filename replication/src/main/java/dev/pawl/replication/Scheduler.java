@@ -1,6 +1,7 @@
 package dev.pawl.replication;
 
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.MonotonicTime;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -9,7 +10,9 @@ import java.util.Set;
  * A host's time, and the groups that have work to do in the next turn.
  *
  * <p>Time here runs only while the process does: a longer gap between two readings counts as one
- * and a half heartbeat intervals. So a node that was itself paused does not suspect its peers.
+ * and a half heartbeat intervals. So a node that was itself paused does not suspect its peers. That
+ * running time differs between the loops of a node, so it never leaves its host; shared objects
+ * take {@link #getMonotonicTime}.
  */
 final class Scheduler {
   private final Clock clock;
@@ -17,7 +20,7 @@ final class Scheduler {
   private final ArrayDeque<Group> activeGroups = new ArrayDeque<>();
   private final Set<Group> sleepingGroups = new LinkedHashSet<>();
   private final StallMonitor stallMonitor;
-  private long monotonicNanos;
+  private MonotonicTime monotonicTime;
   private long nowNanos;
   private long nextHeartbeatNanos;
   private long nextWakeNanos = Long.MAX_VALUE;
@@ -29,13 +32,13 @@ final class Scheduler {
     this.clock = clock;
     stallMonitor = new StallMonitor(clock);
     this.heartbeatIntervalNanos = heartbeatIntervalNanos;
-    monotonicNanos = clock.getMonotonicNanos();
+    monotonicTime = MonotonicTime.readFrom(clock);
   }
 
   void readClock() {
-    long previousNanos = monotonicNanos;
-    monotonicNanos = clock.getMonotonicNanos();
-    nowNanos += Math.min(monotonicNanos - previousNanos, heartbeatIntervalNanos * 3 / 2);
+    long previousNanos = monotonicTime.getNanos();
+    monotonicTime = MonotonicTime.readFrom(clock);
+    nowNanos += Math.min(monotonicTime.getNanos() - previousNanos, heartbeatIntervalNanos * 3 / 2);
     stallMonitor.onRun(dueNanos, nowNanos);
     dueNanos = Math.max(dueNanos, nowNanos);
   }
@@ -46,6 +49,11 @@ final class Scheduler {
 
   StallStatus getStallStatus() {
     return stallMonitor.getStatus(nowNanos);
+  }
+
+  /** Returns the clock's reading at the last {@link #readClock}. */
+  MonotonicTime getMonotonicTime() {
+    return monotonicTime;
   }
 
   long getNowNanos() {
@@ -61,14 +69,15 @@ final class Scheduler {
       return false;
     }
     long halfNanos = heartbeatIntervalNanos / 2;
-    long lateNanos = Math.floorMod(monotonicNanos + halfNanos, heartbeatIntervalNanos) - halfNanos;
+    long lateNanos =
+        Math.floorMod(monotonicTime.getNanos() + halfNanos, heartbeatIntervalNanos) - halfNanos;
     nextHeartbeatNanos = nowNanos + heartbeatIntervalNanos - lateNanos;
     return true;
   }
 
   /** Returns the next time that is a multiple of {@code intervalNanos} for all loops of a node. */
   long getNextMultipleNanos(long intervalNanos) {
-    return nowNanos + intervalNanos - Math.floorMod(monotonicNanos, intervalNanos);
+    return nowNanos + intervalNanos - Math.floorMod(monotonicTime.getNanos(), intervalNanos);
   }
 
   /** Adds a group that is not queued yet to the next turn. */
@@ -109,7 +118,7 @@ final class Scheduler {
 
   /** Returns the time of the next turn, as a value of {@link Clock#getMonotonicNanos}. */
   long getNextDeadlineNanos() {
-    return monotonicNanos + (getNextTurnNanos() - nowNanos);
+    return monotonicTime.getNanos() + (getNextTurnNanos() - nowNanos);
   }
 
   private long getNextTurnNanos() {

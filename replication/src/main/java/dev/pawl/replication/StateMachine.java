@@ -35,6 +35,14 @@ public interface StateMachine {
   }
 
   /**
+   * Returns whether, as the leader, it has recently made no progress with its waiting work. Such a
+   * replica hands over, and is handed no leadership.
+   */
+  default boolean isStuck() {
+    return false;
+  }
+
+  /**
    * Applies the next committed command that this object did not propose itself.
    *
    * @return false if it has changed nothing and waits for a store read or for memory; the same

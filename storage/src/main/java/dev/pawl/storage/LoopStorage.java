@@ -1,5 +1,6 @@
 package dev.pawl.storage;
 
+import dev.pawl.protocol.MonotonicTime;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.state.StateStore;
 import dev.pawl.storage.wal.LoopWal;
@@ -68,13 +69,13 @@ final class LoopStorage implements Storage {
   }
 
   @Override
-  public void addIntakeBytes(long sizeBytes, long followerFreeBytes, long nowNanos) {
-    node.getIntakeRateLimit().addBytes(sizeBytes, followerFreeBytes, nowNanos);
+  public void addIntakeBytes(long sizeBytes, long followerFreeBytes, MonotonicTime now) {
+    node.getIntakeRateLimit().addBytes(sizeBytes, followerFreeBytes, now);
   }
 
   @Override
-  public boolean isIntakeRateExceeded(long nowNanos) {
-    return node.getIntakeRateLimit().isExceeded(nowNanos);
+  public boolean isIntakeRateExceeded(MonotonicTime now) {
+    return node.getIntakeRateLimit().isExceeded(now);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.pawl.storage;
 
+import dev.pawl.protocol.MonotonicTime;
 import java.util.Set;
 import java.util.function.IntConsumer;
 
@@ -44,10 +45,10 @@ public interface Storage {
    *
    * @param followerFreeBytes the least {@link #getReportedFreeBytes} of that leader's followers
    */
-  void addIntakeBytes(long sizeBytes, long followerFreeBytes, long nowNanos);
+  void addIntakeBytes(long sizeBytes, long followerFreeBytes, MonotonicTime now);
 
   /** Returns whether intake must wait briefly, because it fills the volume too fast. */
-  boolean isIntakeRateExceeded(long nowNanos);
+  boolean isIntakeRateExceeded(MonotonicTime now);
 
   /**
    * Call it every few seconds while no quorum confirms the wall clock, so no data expires by it.

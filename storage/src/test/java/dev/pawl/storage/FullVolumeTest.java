@@ -4,6 +4,7 @@ import static dev.pawl.storage.TestNode.createBatch;
 import static dev.pawl.storage.TestNode.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.MonotonicTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,11 +55,13 @@ class FullVolumeTest {
     node.getDisk().setFreeBytes(0);
     node.runFor(SECOND);
     for (int count = 0; count < 100; count++) {
-      node.getStorage().addIntakeBytes(100, Long.MAX_VALUE, /* nowNanos= */ 0);
+      node.getStorage().addIntakeBytes(100, Long.MAX_VALUE, MonotonicTime.readFrom(node));
     }
 
-    assertThat(node.getStorage().isIntakeRateExceeded(SECOND.toNanos())).isTrue();
-    assertThat(node.getStorage().isIntakeRateExceeded(8 * SECOND.toNanos())).isFalse();
+    node.runFor(SECOND);
+    assertThat(node.getStorage().isIntakeRateExceeded(MonotonicTime.readFrom(node))).isTrue();
+    node.runFor(SECOND.multipliedBy(7));
+    assertThat(node.getStorage().isIntakeRateExceeded(MonotonicTime.readFrom(node))).isFalse();
   }
 
   @Test

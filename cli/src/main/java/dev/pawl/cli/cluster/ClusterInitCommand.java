@@ -38,7 +38,6 @@ import picocli.CommandLine.Spec;
       "2. With --data-dir, once those nodes run, it forms the cluster."
     })
 final class ClusterInitCommand implements Callable<Integer> {
-  private static final String DEFAULT_LOOP_COUNT = "4";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
   @Spec private @Nullable CommandSpec command;
@@ -79,7 +78,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     boolean isNew = !directory.exists();
     if (isNew && !options.settings.containsKey("core-count")) {
       // This machine's cores say nothing about those of the nodes.
-      options.settings.putIfAbsent("loop-count", DEFAULT_LOOP_COUNT);
+      options.settings.putIfAbsent("loop-count", ClusterDirectory.DEFAULT_LOOP_COUNT);
     }
     List<NodeConfig> configs =
         directory.addNodes(

@@ -207,7 +207,8 @@ public final class StatusService {
         replicas.stream().anyMatch(ReplicaStatus::isDiskStalled),
         catalogHost.isStopping() || (catalogHost.isLeadershipDeclined() && !fence.isClosed()),
         catalogCopy.getLeaderId() == self.id() ? catalogHost.getSkewedClockNodeIds() : List.of(),
-        getGroupIds(replicas, ReplicaStatus::isCopyingHistory).size());
+        getGroupIds(replicas, ReplicaStatus::isCopyingHistory).size(),
+        getGroupIds(replicas, ReplicaStatus::isStuck));
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -149,6 +149,11 @@ final class StatusSummary {
     if (status.isDiskStalled()) {
       problems.add("The disk of node %d does not complete its writes.".formatted(nodeId));
     }
+    if (!status.stuckGroupIds().isEmpty()) {
+      problems.add(
+          "Messages have made no progress in partitions %s on node %d, which hands them over. If this recurs, see that node's log, and restart it."
+              .formatted(status.stuckGroupIds(), nodeId));
+    }
     if (status.isVolumeLow() && !status.isVolumeFull()) {
       problems.add(
           "The volume of node %d is nearly full. Remove data, or enlarge it. Partitions refuse their largest tenants while most of their replicas are on such volumes."

@@ -53,6 +53,7 @@ final class Intake {
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
   private final StreamOutages outages;
+  private final ProgressWatchdog watchdog;
   private final SourceCheck sourceCheck;
   private final SequenceCheck sequenceCheck;
   private final OutboxWaits outboxWaits;
@@ -77,7 +78,9 @@ final class Intake {
       Callbacks callbacks,
       StorageQuotas quotas,
       Forwarder forwarder,
-      StreamOutages outages) {
+      StreamOutages outages,
+      ProgressWatchdog watchdog) {
+    this.watchdog = watchdog;
     this.outages = outages;
     this.leader = leader;
     this.callbacks = callbacks;
@@ -236,7 +239,7 @@ final class Intake {
 
   private WaitingMessage enqueueMessage(ActiveStream stream, SendBatch batch, int ordinal) {
     byte[] copy = Arrays.copyOfRange(message.getArray(), message.getStart(), message.getEnd());
-    WaitingMessage task = new WaitingMessage(stream.tenant(), batch, ordinal, copy, keyHash);
+    WaitingMessage task = new WaitingMessage(stream, batch, ordinal, copy, keyHash);
     leader.waiting().add(WaitingWork.Kind.MESSAGES, stream, task);
     return task;
   }
@@ -418,6 +421,7 @@ final class Intake {
           .appendSequencedMessage(
               stream, sequenceCheck.getDigest(), message.getSequence(), isFirst, execution);
     }
+    watchdog.onMessageApplied();
     addOutcome(batch, ordinal, Outcome.APPLIED, null);
   }
 
@@ -461,6 +465,7 @@ final class Intake {
     private static final int OVERHEAD_BYTES = 96;
 
     private final Tenant tenant;
+    private final int streamId;
     private final SendBatch batch;
     private final int ordinal;
     private final byte[] encoded;
@@ -471,9 +476,10 @@ final class Intake {
     private long incompleteRevision = -1;
 
     WaitingMessage(
-        Tenant tenant, SendBatch batch, int ordinal, byte[] encoded, long encodedKeyHash) {
+        ActiveStream stream, SendBatch batch, int ordinal, byte[] encoded, long encodedKeyHash) {
       this.encodedKeyHash = encodedKeyHash;
-      this.tenant = tenant;
+      tenant = stream.tenant();
+      streamId = stream.id();
       this.batch = batch;
       this.ordinal = ordinal;
       this.encoded = encoded;
@@ -545,6 +551,10 @@ final class Intake {
       if (!hasOutcome) {
         hasOutcome = true;
         reject(tenant, batch, ordinal, failure);
+        ActiveStream stream = directory.find(streamId);
+        if (failure.equals(Tenant.PARTITION_DELAY) && stream != null && !stream.isHeld()) {
+          watchdog.onMessageTimeout(scheduler.getNowNanos());
+        }
       }
     }
 

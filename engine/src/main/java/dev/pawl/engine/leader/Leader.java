@@ -43,6 +43,7 @@ public final class Leader {
       PartitionState state,
       RecordApplier applier,
       TimerHold timerHold,
+      ProgressWatchdog watchdog,
       BackupCut backupCut,
       LoopServices loop) {
     log = new LeaderLog(replica, state, applier, loop);
@@ -54,7 +55,7 @@ public final class Leader {
     Subscriptions subscriptions = new Subscriptions(context);
     forwarder = new Forwarder(context);
     StreamOutages outages = new StreamOutages(context, quotas);
-    intake = new Intake(context, callbacks, quotas, forwarder, outages);
+    intake = new Intake(context, callbacks, quotas, forwarder, outages, watchdog);
     timers = new TimerDispatch(context, timerHold, callbacks, quotas, outages);
     outputs = new OutputReads(context, subscriptions);
     housekeeping = new Housekeeping(context, subscriptions, logs);

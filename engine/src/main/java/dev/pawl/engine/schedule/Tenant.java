@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant's share of one event loop: its rate quotas, its fuel in this turn and its queues. */
 public final class Tenant {
+  /** The failure of work that has waited too long, although its tenant was not throttled. */
+  public static final Failure PARTITION_DELAY =
+      Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "the partition cannot keep up, or its replicas cannot confirm; retry");
+
   /** Usage is added up, and reaches the rate limits at this much fuel or a millisecond's quota. */
   private static final long MAX_UNSETTLED_FUEL = 20_000;
 
@@ -166,9 +172,7 @@ public final class Tenant {
           ErrorCode.UNAVAILABLE,
           "the tenant's large checkpoints and timers exceed its share of a partition that other tenants use; retry");
     }
-    return Failure.of(
-        ErrorCode.UNAVAILABLE,
-        "the partition cannot keep up, or its replicas cannot confirm; retry");
+    return PARTITION_DELAY;
   }
 
   public static Failure describeQuota(String name, long limit) {

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public record ClusterDirectory(Path root) {
+  /** The {@code loop-count} of a cluster that {@code pawl cluster init} creates. */
+  public static final String DEFAULT_LOOP_COUNT = "4";
+
   private static final int SECRET_BYTES = 32;
   private static final int CA_NAME_BYTES = 4;
   private static final String DEFAULT_DATA_DIRECTORY = "/var/lib/pawl";

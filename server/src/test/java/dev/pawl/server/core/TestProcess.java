@@ -32,6 +32,9 @@ final class TestProcess implements NodeEnvironment {
   boolean hasQuarantinedData;
   boolean hasRecovered;
 
+  /** While set, background tasks never run. */
+  boolean isBackgroundHung;
+
   private final TestCluster cluster;
   private final int nodeId;
   private final String address;
@@ -102,6 +105,9 @@ final class TestProcess implements NodeEnvironment {
   @Override
   public Executor getBackgroundExecutor() {
     return task -> {
+      if (isBackgroundHung) {
+        return;
+      }
       long nowNanos = cluster.events.getMonotonicNanos();
       backgroundEndNanos = Math.max(backgroundEndNanos, nowNanos) + cluster.backgroundTaskNanos;
       cluster.events.schedule(backgroundEndNanos - nowNanos + TURN_DELAY_NANOS, task);

@@ -1,5 +1,6 @@
 package dev.pawl.storage.disk;
 
+import dev.pawl.protocol.MonotonicTime;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -23,8 +24,8 @@ public final class IntakeRateLimit {
     this.volume = volume;
   }
 
-  public boolean isExceeded(long nowNanos) {
-    return dueNanos.get() > nowNanos + BURST_NANOS;
+  public boolean isExceeded(MonotonicTime now) {
+    return dueNanos.get() > now.getNanos() + BURST_NANOS;
   }
 
   /**
@@ -35,7 +36,8 @@ public final class IntakeRateLimit {
     return Math.max(volume.getReserveBytes(), volume.getFreeBytesAfterFlushes());
   }
 
-  public void addBytes(long sizeBytes, long followerFreeBytes, long nowNanos) {
+  public void addBytes(long sizeBytes, long followerFreeBytes, MonotonicTime now) {
+    long nowNanos = now.getNanos();
     long freeBytes = Math.min(followerFreeBytes, volume.getFreeBytesAfterFlushes());
     double fraction = Math.min(1, sizeBytes / (double) Math.max(1, freeBytes));
     long durationNanos = (long) (fraction * FILL_NANOS);

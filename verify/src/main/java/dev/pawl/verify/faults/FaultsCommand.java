@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.pawl.protocol.Limits;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.server.DurationConverter;
+import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.local.ClientGroup;
 import dev.pawl.server.local.ClientGroupOptions;
 import dev.pawl.server.local.ClusterOptions;
@@ -149,6 +150,7 @@ public final class FaultsCommand implements Callable<Integer> {
     // A short WAL bounds the disk copies, and makes lagging replicas need snapshots.
     LocalClusterSpec clusterSpec =
         LocalClusterSpec.ofNodes(nodeCount)
+            .withSetting("loop-count", ClusterDirectory.DEFAULT_LOOP_COUNT)
             .withSetting("log-mib", "256")
             .withSetting("history-mib", "512");
     try (LocalCluster cluster = LocalCluster.startTemporary(clusterSpec)) {

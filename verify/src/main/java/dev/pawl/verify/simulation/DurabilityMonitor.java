@@ -1,6 +1,7 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.MonotonicTime;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.SnapshotStore;
@@ -197,13 +198,13 @@ final class DurabilityMonitor {
     }
 
     @Override
-    public void addIntakeBytes(long sizeBytes, long followerFreeBytes, long nowNanos) {
-      storage.addIntakeBytes(sizeBytes, followerFreeBytes, nowNanos);
+    public void addIntakeBytes(long sizeBytes, long followerFreeBytes, MonotonicTime now) {
+      storage.addIntakeBytes(sizeBytes, followerFreeBytes, now);
     }
 
     @Override
-    public boolean isIntakeRateExceeded(long nowNanos) {
-      return storage.isIntakeRateExceeded(nowNanos);
+    public boolean isIntakeRateExceeded(MonotonicTime now) {
+      return storage.isIntakeRateExceeded(now);
     }
 
     @Override

@@ -19,6 +19,8 @@ enum Fault {
   PAUSE,
   /** Short pauses in close succession, which make a leader hand over. */
   REPEATED_PAUSES,
+  /** One loop gets no CPU while the others run, so their running times drift apart. */
+  PAUSE_ONE_LOOP,
   /** A pause that also stops the monotonic clock, as a virtual machine's does, and loses frames. */
   SUSPEND,
   /**

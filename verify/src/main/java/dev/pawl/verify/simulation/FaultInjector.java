@@ -133,6 +133,7 @@ final class FaultInjector {
               });
       case PAUSE -> pause(target, false);
       case REPEATED_PAUSES -> pauseRepeatedly(target, environment.getRandom().nextInt(2, 12));
+      case PAUSE_ONE_LOOP -> pauseLoop(target);
       case SUSPEND -> {
         pause(target, true);
         blockEachLink(target, others);
@@ -217,6 +218,15 @@ final class FaultInjector {
     if (process != null) {
       process.pause(stopsClock);
       addFault((stopsClock ? "suspend " : "pause ") + machine, process::resume);
+    }
+  }
+
+  private void pauseLoop(Machine machine) {
+    NodeProcess process = machine.findProcess();
+    if (process != null) {
+      int loopIndex = environment.getRandom().nextInt(cluster.getScenario().loopCount());
+      process.pauseLoop(loopIndex);
+      addFault("pause loop " + loopIndex + " of " + machine, process::resume);
     }
   }
 

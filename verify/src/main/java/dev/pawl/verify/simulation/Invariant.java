@@ -67,6 +67,8 @@ public enum Invariant {
   NOTHING_REUSED_AFTER_LOSS,
   /** No node throws, and no client gets an error that its request cannot cause. */
   NO_UNEXPECTED_ERROR,
+  /** Once the faults end, no partition waits for the load on other partitions to stop. */
+  NO_STARVATION,
   /** Once the faults end, all work completes and every replica recovers. */
   PROGRESS;
 

@@ -98,6 +98,10 @@ final class NodeProcess implements NodeEnvironment, Clock {
     }
   }
 
+  void pauseLoop(int loopIndex) {
+    loops.get(loopIndex).setPaused(true);
+  }
+
   void resume() {
     monotonicOriginNanos = getMonotonicNanos() - environment.getNowNanos();
     stoppedClockNanos = Environment.NEVER;

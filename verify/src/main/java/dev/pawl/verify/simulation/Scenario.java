@@ -79,8 +79,9 @@ record Scenario(
     return new Scenario(
         nodeCount,
         replacesNodes ? REPLICA_COUNT + 1 : random.nextInt(REPLICA_COUNT, nodeCount + 1),
-        random.nextInt(2, 4),
-        random.nextInt(replacesNodes ? 2 : 1, 5),
+        random.nextInt(2, 5),
+        // Only with more partitions than nodes does a node usually lead on several loops.
+        environment.drawBoolean(0.1) ? 8 : random.nextInt(replacesNodes ? 2 : 1, 5),
         environment.drawLogUniform(rewritesStates ? 1 << 16 : 1 << 10, 1 << 20),
         new ReplicationConfig(
             heartbeatIntervalMillis,

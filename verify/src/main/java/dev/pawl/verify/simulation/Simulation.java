@@ -202,6 +202,8 @@ public final class Simulation {
         .forEach(partition -> checkReplays(workload.topology, partition));
     new ReplayCoverage(environment, cluster, workload.topology.partitioner())
         .checkPagedReplays(workload.topology);
+    new SteadyLoadProbe(environment, cluster, this::waitUntil)
+        .checkProgress(workload.topology.getPartitions());
     new SourceRenewalProbe(environment, cluster, this::waitUntil).checkRenewal();
   }
 

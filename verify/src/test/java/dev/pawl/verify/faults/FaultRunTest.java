@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.Resources;
 import dev.pawl.server.local.ClientGroup;
 import dev.pawl.server.local.LocalCluster;
@@ -123,6 +124,7 @@ class FaultRunTest {
     return LocalClusterSpec.ofNodes(nodeCount)
         .withSmallFootprint()
         .withPartitionCount(2 * nodeCount)
+        .withSetting("loop-count", ClusterDirectory.DEFAULT_LOOP_COUNT)
         .withSetting("log-mib", "64")
         .withSetting("history-mib", "128");
   }
