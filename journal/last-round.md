@@ -99,7 +99,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [J21](suspected-engine-bugs.md) | not reproduced | None |
 | [J23](suspected-engine-bugs.md) | not reproduced | None |
 | [J26](suspected-engine-bugs.md) | no fix possible | `SequencesTest.sequencesOfDeletedInstancesRefuseNoMessage` (fails) |
-| [J29](suspected-operator-bugs.md) | partly fixed | `GuestRandomnessTest.firstValueOfACallbackDoesNotRevealItsSecond` (fails) |
+| [J29](third-script-engine.md) | fixed | `GuestRandomnessTest.firstValueOfACallbackDoesNotRevealItsSecond` |
 | [J30](suspected-replication-bugs.md) | not reproduced | None |
 | [kafka4/02](bug-kafka4-02.md) (backlog-distance) | tried and failed | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` (fails) |
 | [kafka6/01](bug-kafka6-01.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |

@@ -10,7 +10,7 @@
 interface Payload {
   /** Parses the bytes as JSON, or throws. */
   json(): any;
-  /** Decodes the bytes as UTF-8. */
+  /** Decodes the bytes as UTF-8, with U+FFFD for each invalid sequence. */
   text(): string;
   bytes(): Uint8Array;
 }

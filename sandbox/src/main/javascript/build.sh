@@ -1,15 +1,13 @@
 #!/bin/sh
-# Builds a JavaScript engine. Needs Debian 12 with clang-19 and lld-19, and downloads the rest
+# Builds the current JavaScript engine. Needs Debian 12 with clang-19 and lld-19, and downloads the rest
 # without installing it.
-# Usage: build.sh NUMBER [OUTPUT_FILE], by default the committed quickjs-NUMBER.wasm.
+# Usage: build.sh [OUTPUT_FILE], by default the committed quickjs-3.wasm.
 #
 # Deployed scripts replay on the engine that they were deployed with. So once it is released, a
-# change needs a new ExecutionLevel and another file. Engine 2 is these sources with quickjs.patch.
-# engine-1.patch turns them into those of engine 1, whose QuickJS is unpatched.
+# change needs a new ExecutionLevel and another file. Release 0.2.0 has the sources of engines 1 and 2.
 set -eu
 script_directory=$(realpath "$(dirname "$0")")
-engine_number=${1:?usage: build.sh NUMBER [OUTPUT_FILE]}
-output_file=$(realpath "${2:-$script_directory/../resources/dev/pawl/sandbox/quickjs-$engine_number.wasm}")
+output_file=$(realpath "${1:-$script_directory/../resources/dev/pawl/sandbox/quickjs-3.wasm}")
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 
@@ -31,11 +29,7 @@ echo "ec81da5b3249ed648dbc7df4a1654988910e66a118d9b71cb63534216efcfbbe  $archive
 tar -xf "$archive" -C quickjs --strip-components=1
 touch quickjs/setjmp.h # Included but not used, and WASI has none.
 cp -r "$script_directory" engine
-case $engine_number in
-  1) patch --silent --strip=1 --directory=engine <"$script_directory/engine-1.patch" ;;
-  2) patch --silent --strip=1 --directory=quickjs <"$script_directory/quickjs.patch" ;;
-  *) echo "NUMBER is $engine_number, but must be 1 or 2" >&2 && exit 2 ;;
-esac
+patch --silent --strip=1 --directory=quickjs <"$script_directory/quickjs.patch"
 for package in ./*.deb; do dpkg-deb --extract "$package" .; done
 resource_directory=$PWD/usr/lib/llvm-19/lib/clang/19
 ln -s "$(clang-19 -print-resource-dir)/include" "$resource_directory"

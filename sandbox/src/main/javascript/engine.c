@@ -18,6 +18,7 @@
 #include "json_checks.h"
 #include "json_decoder.h"
 #include "json_encoder.h"
+#include "utf8_decoder.h"
 
 #define HOST_FUNCTION(name) \
   static JSValue name(JSContext *js, JSValueConst receiver, int count, JSValueConst *arguments)
@@ -112,7 +113,7 @@ static JSValue decode_source(JSContext *js, int source, int form) {
   static const char *const NAMES[] = {"payload", "state", "configuration", "key"};
   size_t size;
   char *data = copy_source(source, &size);
-  JSValue value = form == FORM_TEXT    ? JS_NewStringLen(js, data, size)
+  JSValue value = form == FORM_TEXT    ? decode_text(js, data, size)
                   : form == FORM_BYTES ? JS_NewArrayBufferCopy(js, (uint8_t *)data, size)
                   : size == 0 && source == SOURCE_STATE ? JS_NewObject(js)
                                                         : decode_json(js, data, size, NAMES[source]);
@@ -218,6 +219,24 @@ HOST_FUNCTION(draw_random) {
   return JS_NewFloat64(js, (pawl_random_u64() >> 11) * 0x1p-53);
 }
 
+/* `data` has the original method and its name. */
+static JSValue call_without_locale(JSContext *js, JSValueConst receiver, int count, JSValueConst *arguments,
+                                   int locale_index, JSValue *data) {
+  for (int index = locale_index; index < count; index++) {
+    if (!JS_IsUndefined(arguments[index])) {
+      return JS_ThrowRangeError(js, "%s takes no locale or options, since scripts have no Intl",
+                                JS_ToCString(js, data[1]));
+    }
+  }
+  return JS_Call(js, data[0], receiver, count, arguments);
+}
+
+/* refuseLocale(method, name, localeIndex) returns a method that throws if it gets a locale or options. */
+HOST_FUNCTION(refuse_locale) {
+  int locale_index = JS_VALUE_GET_INT(arguments[2]);
+  return JS_NewCFunctionData(js, call_without_locale, locale_index, locale_index, 2, arguments);
+}
+
 static const JSCFunctionListEntry HOST_FUNCTIONS[] = {
     JS_CFUNC_DEF("read", 2, read_source),
     JS_CFUNC_DEF("encodePlainData", 1, encode_plain_data),
@@ -231,6 +250,7 @@ static const JSCFunctionListEntry HOST_FUNCTIONS[] = {
     JS_CFUNC_DEF("setTimer", 2, set_timer),
     JS_CFUNC_DEF("cancelTimer", 1, cancel_timer),
     JS_CFUNC_DEF("random", 0, draw_random),
+    JS_CFUNC_DEF("refuseLocale", 3, refuse_locale),
 };
 
 __attribute__((constructor)) static void start_runtime(void) {

@@ -60,8 +60,8 @@ static JSValue check_json_value(JSContext *js, JSValueConst holder, int count, J
     }
     if (object->class_id == JS_CLASS_NUMBER) value = object->u.object_data;
   }
-  if (is_state && JS_VALUE_GET_NORM_TAG(value) == JS_TAG_FLOAT64 && isinf(JS_VALUE_GET_FLOAT64(value))) {
-    return throw_encoding_error(js, "Infinity", key);
+  if (is_state && JS_VALUE_GET_NORM_TAG(value) == JS_TAG_FLOAT64 && !isfinite(JS_VALUE_GET_FLOAT64(value))) {
+    return throw_encoding_error(js, isnan(JS_VALUE_GET_FLOAT64(value)) ? "NaN" : "Infinity", key);
   }
   return JS_DupValue(js, arguments[1]);
 }

@@ -5,6 +5,8 @@
 #ifndef JSON_DECODER_H
 #define JSON_DECODER_H
 
+#include "utf8_decoder.h"
+
 enum { MAX_JSON_DEPTH = 64, MAX_BUFFERED_MEMBER_COUNT = 32, MAX_EXACT_DIGIT_COUNT = 15 };
 
 /* Whether a byte stands for itself in a JSON string. */
@@ -57,7 +59,7 @@ static JSValue decode_string(Decoder *decoder) {
     if (*end == '\\') end++;
     if (*end == 0) return JS_EXCEPTION;
   }
-  return decode_unusual_token(decoder, end + 1);
+  return find_invalid_utf8(start, end) == NULL ? decode_unusual_token(decoder, end + 1) : JS_EXCEPTION;
 }
 
 static JSValue decode_number(Decoder *decoder) {
@@ -215,7 +217,7 @@ static JSValue decode_value(Decoder *decoder, int depth) {
   return first == '[' ? decode_array(decoder, depth + 1) : JS_EXCEPTION;
 }
 
-/* Returns what JS_ParseJSON would, after any byte order mark. A zero byte must follow the `size` bytes of `text`. */
+/* Returns what JS_ParseJSON would for valid UTF-8, after any byte order mark. A zero byte must follow the `size` bytes of `text`. */
 static JSValue decode_json(JSContext *js, char *text, size_t size, const char *file_name) {
   if (size >= 3 && memcmp(text, "\xef\xbb\xbf", 3) == 0) {
     text += 3;
@@ -226,6 +228,9 @@ static JSValue decode_json(JSContext *js, char *text, size_t size, const char *f
   if (!JS_IsException(value) && skip_whitespace(&decoder) == 0 && (char *)decoder.cursor == text + size) return value;
   JS_FreeValue(js, value);
   JS_FreeValue(js, JS_GetException(js));
+  /* JS_ParseJSON takes encoded surrogates. */
+  const char *invalid = (char *)find_invalid_utf8((uint8_t *)text, (uint8_t *)text + size);
+  if (invalid != NULL) return JS_ThrowSyntaxError(js, "the %s has invalid UTF-8 at byte %d", file_name, (int)(invalid - text));
   return JS_ParseJSON(js, text, size, file_name);
 }
 

@@ -50,7 +50,7 @@ static char *encode_string(JSContext *js, char *cursor, JSString *string) {
 }
 
 static no_inline char *encode_double(char *cursor, double value) {
-  if (!isfinite(value)) return isnan(value) ? append_text(cursor, "null", 4) : NULL;
+  if (!isfinite(value)) return NULL;
   /* No two decimals of up to 15 digits give the same double, so one that gives `value` is the shortest. */
   double magnitude = fabs(value);
   if (magnitude < 1e15 && magnitude == (int64_t)magnitude) return cursor + i64toa(cursor, (int64_t)value);

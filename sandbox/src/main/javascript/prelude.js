@@ -67,8 +67,10 @@
       send(checkString(stream, "stream"), checkString(key, "key"), encodePayload(value));
     },
     setTimer(id, deadline) {
-      const deadlineMillis = +deadline;
-      if (!(Math.abs(deadlineMillis) <= Number.MAX_SAFE_INTEGER)) throwError(`deadline ${deadline} is not a time`);
+      const deadlineMillis = typeof deadline === "number" || deadline instanceof Date ? +deadline : NaN;
+      if (!(Math.abs(deadlineMillis) <= Number.MAX_SAFE_INTEGER)) {
+        throwError(`deadline ${String(deadline)} is not a time; pass a Date, or milliseconds as a number`);
+      }
       setTimer(checkTimerId(id), deadlineMillis);
     },
     cancelTimer(id) {
@@ -84,6 +86,15 @@
   globalThis.console = { debug: writeLog, error: writeLog, info: writeLog, log: writeLog, warn: writeLog };
   globalThis.pawl = { config: createPayload(CONFIG) };
   Math.random = host.random;
+
+  // QuickJS would ignore the locale and the options, and so give another time zone, format or order.
+  for (const { prototype } of [Array, Date, Number, Object, Object.getPrototypeOf(Uint8Array), String]) {
+    for (const name of Object.getOwnPropertyNames(prototype)) {
+      if (!name.startsWith("toLocale") && name !== "localeCompare") continue;
+      const method = host.refuseLocale(prototype[name], name, prototype[name].length);
+      prototype[name] = Object.defineProperty(method, "name", { value: name });
+    }
+  }
 
   // QuickJS creates a built-in function on first use, which each callback would repeat.
   for (const object of [Array, Array.prototype, Date, JSON, Math, Number, Object, String.prototype]) {

@@ -85,12 +85,14 @@ final class CatalogRestore {
   void prepareCluster(boolean isWholeBackup) {
     CatalogBackup current = cluster.callCatalog(new ExportCatalog());
     // An older node would accept such a module, and then exit at every start.
-    int requiredVersion = ClusterFeature.SECOND_SCRIPT_ENGINE.getVersion();
-    if (current.clusterVersion() < requiredVersion
-        && catalog.streams().stream()
-            .anyMatch(
-                stream ->
-                    tenantNames.contains(stream.tenant()) && stream.needsSecondScriptEngine())) {
+    int requiredVersion =
+        catalog.streams().stream()
+            .filter(stream -> tenantNames.contains(stream.tenant()))
+            .mapToInt(StreamDefinition::getRequiredClusterVersion)
+            .max()
+            .orElse(ClusterFeature.FIRST_VERSION);
+    // A node that supports at most version 2 reports 0.
+    if (Math.max(current.clusterVersion(), ClusterFeature.FIRST_VERSION) < requiredVersion) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "the backup's modules need cluster version %d; upgrade every node, and check max-cluster-version"

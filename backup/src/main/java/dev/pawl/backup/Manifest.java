@@ -3,11 +3,11 @@ package dev.pawl.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Sha256;
-import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import java.nio.ByteBuffer;
@@ -36,9 +36,10 @@ record Manifest(
   private static final byte[] MAGIC = "PAWLBACK".getBytes(UTF_8);
 
   /**
-   * Format 2 has the encoding of format 1. Older releases refuse it, and cannot run its modules.
+   * All formats have one encoding. A release refuses a later format, since it would drop fields, or
+   * could not run the modules. Format 2 needs cluster version 3, and format 3 cluster version 4.
    */
-  private static final int LATEST_FORMAT_VERSION = 2;
+  private static final int LATEST_FORMAT_VERSION = 3;
 
   private static final int SHA256_LENGTH = 64;
   private static final int VERSION_OFFSET = MAGIC.length + SHA256_LENGTH;
@@ -47,14 +48,20 @@ record Manifest(
     return IntStream.rangeClosed(1, indexes.size()).boxed().toList();
   }
 
+  /** Returns the earliest format whose releases can restore all of the backup. */
+  private int getFormatVersion() {
+    if (catalog.clusterVersion() >= ClusterFeature.THIRD_SCRIPT_ENGINE.getVersion()) {
+      return 3;
+    }
+    return catalog.streams().stream()
+            .anyMatch(stream -> stream.getRequiredClusterVersion() > ClusterFeature.FIRST_VERSION)
+        ? 2
+        : 1;
+  }
+
   /** Returns the magic, the SHA-256 of the rest in hexadecimal, the format version and this. */
   byte[] encode() {
-    WireWriter content =
-        new WireWriter()
-            .writeInt(
-                catalog.streams().stream().anyMatch(StreamDefinition::needsSecondScriptEngine)
-                    ? 2
-                    : 1);
+    WireWriter content = new WireWriter().writeInt(getFormatVersion());
     RecordCodec.write(content, Manifest.class, this);
     byte[] bytes = content.toByteArray();
     return ByteBuffer.allocate(VERSION_OFFSET + bytes.length)

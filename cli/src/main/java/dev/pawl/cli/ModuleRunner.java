@@ -83,7 +83,7 @@ final class ModuleRunner {
   private void runCallback(Invocation invocation, ModuleRunReport.Cause cause) {
     DetachedInstance instance = getInstance(cause.key());
     List<String> streamNames = new ArrayList<>();
-    invocation.setRecordedValues(1, nowMillis, seeds.nextLong());
+    invocation.setNewValues(1, nowMillis, seeds);
     invocation.setRouter(
         (streamName, _) -> {
           streamNames.add(streamName);

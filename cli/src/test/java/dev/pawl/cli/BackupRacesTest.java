@@ -266,10 +266,10 @@ class BackupRacesTest {
             });
 
     assertThatThrownBy(() -> backups.restoreBackup(older, id, "acme"))
-        .hasMessageContaining("cluster version 3");
+        .hasMessageContaining("cluster version 4");
     // The format version follows the magic and the checksum.
     assertThat(Files.readAllBytes(directory.resolve("target/manifests/" + id))[8 + 64])
-        .isEqualTo((byte) 2);
+        .isEqualTo((byte) 3);
   }
 
   @Test

@@ -71,7 +71,7 @@ class ExecutionTest {
     EntryWriter writer = new EntryWriter();
     writer.open(new EntryHeader(0, 0, 0, 0));
     Invocation timer = new Invocation().setEvent(Callback.TIMER, 1, new Slice());
-    writer.writeCheckpoint(new Checkpoint().open(1, 1, timer).setOutcome(isTrapped, false));
+    writer.writeCheckpoint(new Checkpoint().open(1, 1, timer).setOutcome(isTrapped, new byte[0]));
     byte[] entry = writer.close();
     RecordCursor record = new RecordCursor().openEntry(entry);
     record.advance();

@@ -22,6 +22,8 @@ public record StreamDefinition(
   /** The highest execution level that cluster version 2 has. */
   private static final int INITIALIZER_LEVEL = 1;
 
+  private static final int SECOND_SCRIPT_ENGINE_LEVEL = 2;
+
   /** Defines a stream that was created in this cluster. */
   public StreamDefinition(
       int id,
@@ -34,10 +36,20 @@ public record StreamDefinition(
     this(id, tenantId, tenant, name, isHeld, modules, subscriptions, false);
   }
 
-  public boolean needsSecondScriptEngine() {
-    return modules.stream()
-        .flatMap(module -> module.versions().stream())
-        .anyMatch(version -> version.executionLevel() > INITIALIZER_LEVEL);
+  /** Returns the lowest cluster version whose nodes can run all of its module versions. */
+  public int getRequiredClusterVersion() {
+    int level =
+        modules.stream()
+            .flatMap(module -> module.versions().stream())
+            .mapToInt(ModuleDefinition.Version::executionLevel)
+            .max()
+            .orElse(0);
+    if (level <= INITIALIZER_LEVEL) {
+      return ClusterFeature.FIRST_VERSION;
+    }
+    return level == SECOND_SCRIPT_ENGINE_LEVEL
+        ? ClusterFeature.SECOND_SCRIPT_ENGINE.getVersion()
+        : ClusterFeature.THIRD_SCRIPT_ENGINE.getVersion();
   }
 
   /** Returns the hashes of the binaries and configurations that its retained versions need. */

@@ -34,6 +34,7 @@ record CompiledModule(
     byte[] config,
     @Nullable FunctionNames functionNames,
     FuelRule fuelRule,
+    ExecutionLevel level,
     boolean isCodeShared,
     CodePrefetcher.Profile profile)
     implements GuestModule {
@@ -51,6 +52,11 @@ record CompiledModule(
   @Override
   public long getFuelLimit(int dataBytes) {
     return fuelRule.getLimit(dataBytes);
+  }
+
+  @Override
+  public boolean hasSecureRandom() {
+    return level.isAtLeast(ExecutionLevel.THIRD_SCRIPT_ENGINE);
   }
 
   @Override
@@ -115,7 +121,8 @@ record CompiledModule(
   }
 
   /** Returns the engine as a script uses it. A script reports its own call stack. */
-  CompiledModule forScript(byte[] scriptConfig, boolean hasTimer, boolean hasUpgrade) {
+  CompiledModule forScript(
+      ExecutionLevel scriptLevel, byte[] scriptConfig, boolean hasTimer, boolean hasUpgrade) {
     return new CompiledModule(
         code,
         messageEntry,
@@ -131,6 +138,7 @@ record CompiledModule(
         scriptConfig,
         null,
         FuelRule.SCRIPT,
+        scriptLevel,
         true,
         profile);
   }
@@ -151,6 +159,7 @@ record CompiledModule(
         config,
         functionNames,
         fuelRule,
+        level,
         isCodeShared,
         profile);
   }

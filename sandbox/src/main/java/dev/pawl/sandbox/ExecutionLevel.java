@@ -18,8 +18,18 @@ public enum ExecutionLevel {
    * Scripts run on {@code quickjs-2.wasm}, and the warm-up ends before a message that would seed
    * AssemblyScript's {@code Math.random}.
    */
-  SECOND_SCRIPT_ENGINE;
+  SECOND_SCRIPT_ENGINE,
+
+  /**
+   * Scripts run on {@code quickjs-3.wasm}, random values are cryptographic, and the warm-up ends
+   * before a message that draws one.
+   */
+  THIRD_SCRIPT_ENGINE;
 
   /** The level of a new module version, once every node supports it. */
-  public static final ExecutionLevel CURRENT = SECOND_SCRIPT_ENGINE;
+  public static final ExecutionLevel CURRENT = THIRD_SCRIPT_ENGINE;
+
+  boolean isAtLeast(ExecutionLevel other) {
+    return compareTo(other) >= 0;
+  }
 }

@@ -10,6 +10,11 @@ public interface GuestModule {
     return GuestExecutor.DEFAULT_FUEL_LIMIT;
   }
 
+  /** Returns whether its random values must be cryptographic, which its execution level decides. */
+  default boolean hasSecureRandom() {
+    return false;
+  }
+
   /** Returns the size of the initial memory without its runs of zeros, which a node keeps. */
   default int getImageBytes() {
     return 0;

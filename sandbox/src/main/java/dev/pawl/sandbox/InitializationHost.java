@@ -21,9 +21,13 @@ final class InitializationHost implements GuestHost {
   private final Map<String, byte[]> statesByKey = new HashMap<>();
   private WarmUpMessage message = new WarmUpMessage("", new byte[0]);
   private boolean hasDrawnSeed;
+  private boolean hasDrawnValue;
 
-  boolean hasDrawnSeed() {
-    return hasDrawnSeed;
+  /** Returns whether the guest has drawn what an image of {@code level} may not contain. */
+  boolean hasDrawnForbiddenValue(ExecutionLevel level) {
+    return level.isAtLeast(ExecutionLevel.THIRD_SCRIPT_ENGINE)
+        ? hasDrawnValue
+        : hasDrawnSeed && level == ExecutionLevel.SECOND_SCRIPT_ENGINE;
   }
 
   void setMessage(WarmUpMessage next) {
@@ -83,6 +87,7 @@ final class InitializationHost implements GuestHost {
 
   @Override
   public long nextRandom() {
+    hasDrawnValue = true;
     return random.nextLong();
   }
 

@@ -51,6 +51,7 @@ final class ModuleCompiler {
         config,
         isFirstLevel ? null : new FunctionNames(module.nameSection, module.functionTypeIds.size()),
         isFirstLevel ? FuelRule.FIXED : FuelRule.BY_SIZE,
+        level,
         /* isCodeShared= */ false,
         new CodePrefetcher.Profile());
   }

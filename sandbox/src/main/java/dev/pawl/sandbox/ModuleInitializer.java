@@ -60,8 +60,8 @@ final class ModuleInitializer {
       for (int index = 0; index < messages.size(); index++) {
         host.setMessage(messages.get(index));
         initializer.invoke("warm-up message " + (index + 1), module.messageEntry(), host);
-        if (host.hasDrawnSeed() && level != ExecutionLevel.INITIALIZER) {
-          // With this seed in the image, every callback would draw the same values.
+        if (host.hasDrawnForbiddenValue(level)) {
+          // If it seeds a generator in the image, every callback would draw the same values.
           return initialize(definition, module, level, messages.subList(0, index));
         }
       }

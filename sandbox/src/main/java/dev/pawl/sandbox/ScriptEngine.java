@@ -37,6 +37,7 @@ final class ScriptEngine {
     return switch (level) {
       case START_FUNCTION, INITIALIZER -> "quickjs-1.wasm";
       case SECOND_SCRIPT_ENGINE -> "quickjs-2.wasm";
+      case THIRD_SCRIPT_ENGINE -> "quickjs-3.wasm";
     };
   }
 
@@ -52,11 +53,12 @@ final class ScriptEngine {
     ScriptEngine shared =
         ENGINES_BY_RESOURCE.computeIfAbsent(getResourceName(level), ScriptEngine::create);
     return ModuleInitializer.evaluateScript(
-        shared.engine.forScript(config, true, true),
+        shared.engine.forScript(level, config, true, true),
         shared.loadFunction,
         script,
         (module, flags) ->
-            module.forScript(config, (flags & TIMER_FLAG) != 0, (flags & UPGRADE_FLAG) != 0));
+            module.forScript(
+                level, config, (flags & TIMER_FLAG) != 0, (flags & UPGRADE_FLAG) != 0));
   }
 
   private static ScriptEngine create(String resourceName) {

@@ -25,6 +25,7 @@ final class Guests {
       (import "pawl" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
       (import "pawl" "log" (func $log (param i32 i32)))
       (import "pawl" "abort" (func $abort (param i32 i32)))
+      (import "wasi_snapshot_preview1" "random_get" (func $wasi.random_get (param i32 i32) (result i32)))
       (import "env" "seed" (func $env.seed (result f64)))
       (import "env" "Date.now" (func $env.Date.now (result f64)))
       (import "env" "console.log" (func $env.console.log (param i32)))

@@ -100,28 +100,36 @@ class InitializationTest {
     assertThat(runTwice(fields, ExecutionLevel.CURRENT)).containsOnly("abm");
   }
 
-  @Test
-  void warmUpEndsBeforeTheMessageThatDrawsASeed() throws InvalidModuleException {
+  @ParameterizedTest
+  @CsvSource({
+    "INITIALIZER, $env.seed, abcp",
+    "SECOND_SCRIPT_ENGINE, $env.seed, ap",
+    "SECOND_SCRIPT_ENGINE, $random_u64, abcp",
+    "THIRD_SCRIPT_ENGINE, $env.seed, ap",
+    "THIRD_SCRIPT_ENGINE, $random_u64, ap",
+    "THIRD_SCRIPT_ENGINE, $wasi.random_get (i32.const 900) (i32.const 4), ap"
+  })
+  void warmUpEndsBeforeTheMessageThatDrawsASeed(
+      ExecutionLevel level, String call, String expectedOutput) throws InvalidModuleException {
     // Appends the payload, and draws a seed if that is "b".
     String body =
         """
         (call $input_read (global.get $length) (i32.const 0) (i32.const 1))
-        (if (i32.eq (i32.load8_u (global.get $length)) (i32.const 0x62)) (then (drop (call $env.seed))))
+        (if (i32.eq (i32.load8_u (global.get $length)) (i32.const 0x62)) (then (drop (call %s))))
         (global.set $length (i32.add (global.get $length) (i32.const 1)))
         (call $emit (i32.const 0) (global.get $length))
-        """;
+        """
+            .formatted(call);
     WasmWriter wasm = new WasmWriter();
     wasm.writeBytes(Guests.compile(1, APPEND_FUNCTION, body));
     List.of("a", "b", "c").forEach(payload -> wasm.writeSection(0, createWarmUpSection(payload)));
     WasmRuntime runtime = new WasmRuntime();
     RecordingHost host = new RecordingHost();
 
-    for (ExecutionLevel level : List.of(ExecutionLevel.CURRENT, ExecutionLevel.INITIALIZER)) {
-      GuestModule module = runtime.load(wasm.toByteArray(), level, new byte[0]);
-      assertThat(runtime.createExecutor().run(module, Callback.MESSAGE, 0, 10_000, host)).isNull();
-    }
+    GuestModule module = runtime.load(wasm.toByteArray(), level, new byte[0]);
+    assertThat(runtime.createExecutor().run(module, Callback.MESSAGE, 0, 10_000, host)).isNull();
 
-    assertThat(host.outputs).containsExactly("ap".getBytes(UTF_8), "abcp".getBytes(UTF_8));
+    assertThat(host.outputs).containsExactly(expectedOutput.getBytes(UTF_8));
   }
 
   @Test

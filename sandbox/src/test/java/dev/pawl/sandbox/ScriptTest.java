@@ -60,7 +60,7 @@ class ScriptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"INITIALIZER", "SECOND_SCRIPT_ENGINE"})
+  @CsvSource({"INITIALIZER", "SECOND_SCRIPT_ENGINE", "THIRD_SCRIPT_ENGINE"})
   void largeOutputWithADateFitsTheMaximumFuel(ExecutionLevel level) throws InvalidModuleException {
     String script =
         "export const onMessage = (_, { emit }) => emit({ time: new Date(0), samples: Array(60000).fill(1) })";
@@ -92,7 +92,7 @@ class ScriptTest {
             .formatted(element)
             .getBytes(UTF_8);
     GuestModule first = runtime.load(script, ExecutionLevel.INITIALIZER, new byte[0]);
-    GuestModule second = runtime.load(script, ExecutionLevel.SECOND_SCRIPT_ENGINE, new byte[0]);
+    GuestModule second = runtime.load(script, ExecutionLevel.CURRENT, new byte[0]);
     assertThat(run(first, Callback.MESSAGE)).isNull();
     long firstFuel = executor.getFuelUsed();
     byte[] expectedState = host.state.clone();
@@ -186,11 +186,19 @@ class ScriptTest {
           context.state.a = [Symbol()]              | Symbol has no JSON form
           context.state.a = () => 1                 | Function has no JSON form
           context.state.a = Math.max()              | Infinity has no JSON form
+          context.state.total = 100 + undefined     | NaN has no JSON form, in property total
+          context.state.a = [new Number(NaN)]       | NaN has no JSON form, in property 0
+          context.state.a = [new Date("noon")]      | Invalid Date has no JSON form, in property 0
           context.state.self = context.state        | circular reference
           context.state = 1                         | state must be an object
           context.stat = {}                         | not extensible
           context.setTimer("a", 1)                  | timer id a is not a 32-bit integer
           context.setTimer(1, undefined)            | deadline undefined is not a time
+          context.setTimer(1, null)                 | deadline null is not a time
+          context.setTimer(1, true)                 | deadline true is not a time
+          context.setTimer(1, "")                   | is not a time
+          context.setTimer(1, new Date(NaN))        | deadline Invalid Date is not a time
+          JSON.parse("-01")                         | SyntaxError
           context.send("depots", 7, 1)              | key has type number
           await new Promise(() => {})               | never settles
           (async () => { throw new Error("x") })()  | Error: x
@@ -235,13 +243,13 @@ class ScriptTest {
       throws InvalidModuleException {
     String body =
         """
-        context.state = [NaN, , { a: undefined }, new (class { count = 1; #add() {} })()];
-        context.emit([Infinity, { add() {} }, /a/.exec("a")]);
+        context.state = [null, , { a: undefined }, new (class { count = 1; #add() {} })()];
+        context.emit([NaN, Infinity, { add() {} }, /a/.exec("a")]);
         """;
 
     assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
     assertThat(host.state).asString(UTF_8).isEqualTo("[null,null,{},{\"count\":1}]");
-    assertThat(getOutputs()).containsExactly("[null,{},[\"a\"]]");
+    assertThat(getOutputs()).containsExactly("[null,null,{},[\"a\"]]");
   }
 
   @Test

@@ -169,7 +169,7 @@ class FormatFixtureTest {
   }
 
   private void checkScriptInstances() {
-    assertThat(admin.describeStream(OTHER_TENANT, STREAM).needsSecondScriptEngine()).isTrue();
+    assertThat(admin.describeStream(OTHER_TENANT, STREAM).getRequiredClusterVersion()).isEqualTo(3);
     assertThat(admin.getInstance(OTHER_TENANT, STREAM, SCRIPT_MODULE, EMPTY_KEY).state()).isEmpty();
     FormatFixture.sendToScript(client, SHARED_KEY, "+second");
     Replay replay = admin.replayInstance(OTHER_TENANT, STREAM, SCRIPT_MODULE, SHARED_KEY);

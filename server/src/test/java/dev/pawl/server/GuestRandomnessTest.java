@@ -7,7 +7,6 @@ import dev.pawl.engine.log.SplitMix;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
-import dev.pawl.testing.ExpectedFailure;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -45,7 +44,6 @@ class GuestRandomnessTest {
   }
 
   @Test
-  @ExpectedFailure(value = "J29", message = "second value")
   void firstValueOfACallbackDoesNotRevealItsSecond() throws Exception {
     LongBuffer values = drawValuesOfTwoTenants().getFirst();
 

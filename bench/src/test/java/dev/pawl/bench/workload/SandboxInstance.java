@@ -41,7 +41,7 @@ final class SandboxInstance {
   }
 
   private void runCallback(Invocation invocation) {
-    invocation.setRecordedValues(1, NOW_MILLIS, 0);
+    invocation.setRecordedValues(1, NOW_MILLIS, new byte[0]);
     DetachedInstance.Result result =
         instance.run(context, module, "module", invocation, CallbackContext.LogSink.DISCARD);
     if (result.trap() != null) {

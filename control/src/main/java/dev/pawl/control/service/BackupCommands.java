@@ -122,11 +122,15 @@ final class BackupCommands {
   }
 
   private void requireFeature(ClusterFeature feature) {
-    if (!catalog.isEnabled(feature)) {
+    requireClusterVersion(feature.getVersion());
+  }
+
+  private void requireClusterVersion(int version) {
+    if (catalog.getCluster().clusterVersion() < version) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "this restore needs cluster version %d; upgrade every node, and check max-cluster-version"
-              .formatted(feature.getVersion()));
+              .formatted(version));
     }
   }
 
@@ -177,9 +181,7 @@ final class BackupCommands {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "stream id " + saved.id() + " is not reserved and unused");
     }
-    if (saved.needsSecondScriptEngine()) {
-      requireFeature(ClusterFeature.SECOND_SCRIPT_ENGINE);
-    }
+    requireClusterVersion(saved.getRequiredClusterVersion());
     List<ModuleDefinition> modules =
         saved.modules().stream()
             .map(

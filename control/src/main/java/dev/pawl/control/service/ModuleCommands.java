@@ -90,6 +90,9 @@ final class ModuleCommands {
 
   /** Returns the highest level that every node can load. */
   static ExecutionLevel getLatestLevel(Catalog catalog) {
+    if (catalog.isEnabled(ClusterFeature.THIRD_SCRIPT_ENGINE)) {
+      return ExecutionLevel.THIRD_SCRIPT_ENGINE;
+    }
     return catalog.isEnabled(ClusterFeature.SECOND_SCRIPT_ENGINE)
         ? ExecutionLevel.SECOND_SCRIPT_ENGINE
         : ExecutionLevel.INITIALIZER;

@@ -44,6 +44,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommandsTest {
@@ -208,25 +209,29 @@ class CommandsTest {
   }
 
   @Test
-  void deploySelectsTheSecondScriptEngineFromClusterVersion3() {
+  void deploySelectsTheHighestLevelOfTheClusterVersion() {
     var request = new DeployModule("acme", "s", "m", new byte[1], false);
     setClusterVersion(2);
     assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
         .isEqualTo(ExecutionLevel.INITIALIZER);
     setClusterVersion(3);
     assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
+        .isEqualTo(ExecutionLevel.SECOND_SCRIPT_ENGINE);
+    setClusterVersion(4);
+    assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
         .isEqualTo(ExecutionLevel.CURRENT);
   }
 
-  @Test
-  void restoreOfTheSecondScriptEngineNeedsClusterVersion3() {
-    setClusterVersion(2);
+  @ParameterizedTest
+  @CsvSource({"SECOND_SCRIPT_ENGINE, 3", "THIRD_SCRIPT_ENGINE, 4"})
+  void restoreOfAModuleNeedsTheClusterVersionOfItsLevel(ExecutionLevel level, int version) {
+    setClusterVersion(version - 1);
     var begin =
         new BeginRestore(
             List.of(new SavedTenant(1, "saved", Quotas.DEFAULT, List.of())),
             List.of(new StreamOrigin(1, 1, 0, 1, 2, List.of())));
     var ids = commit(transaction -> new BackupCommands(transaction).beginRestore(begin));
-    var code = new VersionRules.Code("a", 1, ExecutionLevel.CURRENT.ordinal(), 0, false);
+    var code = new VersionRules.Code("a", 1, level.ordinal(), 0, false);
     var module =
         new ModuleDefinition(0, "m", List.of(VersionRules.createDeploy(List.of(), 1, code, 0)));
     var stream =
@@ -235,7 +240,7 @@ class CommandsTest {
     var request = new RestoreObjects(ids.firstTenantId(), List.of(), List.of(stream), List.of());
 
     assertThatThrownBy(() -> new BackupCommands(new Transaction(catalog)).restoreObjects(request))
-        .hasMessageContaining("needs cluster version 3");
+        .hasMessageContaining("needs cluster version " + version);
   }
 
   @Test

@@ -9,7 +9,6 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.log.SplitMix;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Limits;
@@ -48,6 +47,7 @@ public final class CallbackContext implements GuestHost {
   private final byte[] timersCopy = new byte[Limits.MAX_TIMERS_PER_INSTANCE * Timers.TIMER_BYTES];
   private final StagedBytes timers = new StagedBytes(oldTimers, timersCopy.length);
   private final WireWriter typedEffects = new WireWriter();
+  private final GuestRandom random = new GuestRandom();
   private final Slice logLine = new Slice();
   private Invocation invocation = new Invocation();
   private LogSink logSink = LogSink.DISCARD;
@@ -58,7 +58,6 @@ public final class CallbackContext implements GuestHost {
   private long fuelUsed;
   private long sliceFuelUsed;
   private int effectBytes;
-  private long randomCount;
 
   public CallbackContext(GuestExecutor executor) {
     this.executor = executor;
@@ -88,7 +87,7 @@ public final class CallbackContext implements GuestHost {
     } else {
       oldTimers.wrap(Bytes.EMPTY, 0, 0); // Usually it is that array already.
     }
-    randomCount = 0;
+    random.startCallback(module.hasSecureRandom());
     fuelUsed = sliceFuelUsed = 0;
     discardEffects();
     fuelLimit = module.getFuelLimit(oldState.getLength() + getInputSize());
@@ -148,7 +147,7 @@ public final class CallbackContext implements GuestHost {
     WireWriter effects = checkpoint.getEffects();
     state.writeDelta(effects, checkpoint.getRuns());
     boolean haveTimersChanged = timers.writeDelta(effects, checkpoint.getRuns());
-    checkpoint.setOutcome(trap != null, /* hasUsedSeed= */ randomCount > 0);
+    checkpoint.setOutcome(trap != null, random.getUsedSeed());
     if (isInPlace()) {
       checkpoint.markInPlace(!haveTimersChanged && typedEffectCount == 0);
     }
@@ -325,7 +324,7 @@ public final class CallbackContext implements GuestHost {
 
   @Override
   public long nextRandom() {
-    return SplitMix.mix(invocation.getSeed() + ++randomCount * SplitMix.INCREMENT);
+    return random.drawValue(invocation);
   }
 
   @Override

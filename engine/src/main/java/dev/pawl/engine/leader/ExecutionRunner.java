@@ -59,7 +59,7 @@ final class ExecutionRunner {
         step.retainedInstance == null
             ? leader.log().readCallbackTimeMillis()
             : invocation.getTimeMillis();
-    invocation.setRecordedValues(step.version, timeMillis, leader.loop().random().nextLong());
+    invocation.setNewValues(step.version, timeMillis, leader.loop().random());
     step.checkpoint.open(module.getId(), Instances.getGeneration(instance), invocation);
     step.isStarted = true;
     return execution

@@ -213,14 +213,16 @@ final class RebuiltInstance {
     }
     inputCount++;
     timeMillis = invocation.getTimeMillis();
-    long seed = invocation.getSeed() == 0 ? deriveSeed() : invocation.getSeed();
-    return invocation.setRecordedValues(version, timeMillis, seed);
+    byte[] seed = invocation.getRecordedSeed();
+    return invocation.setRecordedValues(
+        version, timeMillis, seed.length == 0 ? deriveSeed() : seed);
   }
 
   /** A callback that drew no random value has no recorded seed. Every rebuild derives the same. */
-  private long deriveSeed() {
+  private byte[] deriveSeed() {
     long entrySeed = SplitMix.mix(requireNonNull(start).entryIndex());
-    return SplitMix.mix(SplitMix.mix(entrySeed + start.recordIndex()) + ++derivedSeedCount);
+    return SplitMix.encodeSeed(
+        SplitMix.mix(SplitMix.mix(entrySeed + start.recordIndex()) + ++derivedSeedCount));
   }
 
   /** The input was acknowledged and is no dead letter, so a state without it would lose it. */

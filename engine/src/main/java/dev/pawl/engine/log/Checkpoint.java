@@ -1,5 +1,6 @@
 package dev.pawl.engine.log;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.Callback;
 
@@ -14,6 +15,7 @@ public final class Checkpoint {
   static final int SEEDED_FLAG = 16;
   static final int KEEP_EMPTY_FLAG = 32;
   static final int IN_PLACE_FLAG = 64;
+  static final int SECURE_SEED_FLAG = 128;
 
   private static final int RETAINED_BUFFER_BYTES = 256 << 10;
 
@@ -31,7 +33,7 @@ public final class Checkpoint {
   int flags;
   int argument;
   long timeMillis;
-  long seed;
+  byte[] seed = Bytes.EMPTY;
 
   /** Starts the checkpoint of {@code invocation}, on an instance of the given generation. */
   public Checkpoint open(int moduleId, long generation, Invocation invocation) {
@@ -42,7 +44,6 @@ public final class Checkpoint {
         invocation.getCallback().ordinal() | (invocation.isResubmitted() ? RESUBMITTED_FLAG : 0);
     argument = invocation.getArgument();
     timeMillis = invocation.getTimeMillis();
-    seed = invocation.getSeed();
     releaseLargeBuffer();
     effects.truncate(0);
     runs.clear();
@@ -63,9 +64,14 @@ public final class Checkpoint {
     return effects;
   }
 
-  /** The seed is logged only if {@code hasUsedSeed}, since replay needs no other. */
-  public Checkpoint setOutcome(boolean isTrapped, boolean hasUsedSeed) {
-    flags |= (isTrapped ? TRAPPED_FLAG : 0) | (hasUsedSeed ? SEEDED_FLAG : 0);
+  /** {@code usedSeed} is empty if the callback drew no random value. */
+  public Checkpoint setOutcome(boolean isTrapped, byte[] usedSeed) {
+    flags |= isTrapped ? TRAPPED_FLAG : 0;
+    if (usedSeed.length > 0) {
+      flags |=
+          SEEDED_FLAG | (usedSeed.length == Invocation.SECURE_SEED_BYTES ? SECURE_SEED_FLAG : 0);
+      seed = usedSeed;
+    }
     return this;
   }
 

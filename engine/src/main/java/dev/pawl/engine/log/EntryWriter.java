@@ -201,7 +201,7 @@ public final class EntryWriter {
     writeEffects(checkpoint.getEffects().getArray(), checkpoint.getEffects().getSize());
     merger.addCheckpoint(last.effectsOffset, checkpoint);
     if ((checkpoint.flags & Checkpoint.SEEDED_FLAG) != 0) {
-      inputs.writeLong(checkpoint.seed);
+      inputs.writeRaw(checkpoint.seed, 0, checkpoint.seed.length);
     }
     return last;
   }

@@ -1,5 +1,6 @@
 package dev.pawl.engine.log;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.Callback;
@@ -158,11 +159,13 @@ public final class Format1Entry {
     }
     Callback callback = CALLBACKS[flags & CALLBACK_MASK];
     invocation.set(callback, argument, key, callback == Callback.MESSAGE ? input : new Slice());
-    invocation.setRecordedValues(moduleVersion, timeMillis, seed);
+    invocation.setRecordedValues(moduleVersion, timeMillis, Bytes.EMPTY);
     if ((flags & RESUBMITTED_FLAG) != 0) {
       invocation.markResubmitted();
     }
-    checkpoint.open(moduleId, generation, invocation).setOutcome((flags & TRAPPED_FLAG) != 0, true);
+    checkpoint
+        .open(moduleId, generation, invocation)
+        .setOutcome((flags & TRAPPED_FLAG) != 0, SplitMix.encodeSeed(seed));
     translateEffects(new WireReader(reader.readSized()), checkpoint.getEffects());
     writer.writeCheckpoint(checkpoint);
   }

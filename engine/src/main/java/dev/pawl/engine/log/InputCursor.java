@@ -1,8 +1,10 @@
 package dev.pawl.engine.log;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ public final class InputCursor {
   private final Slice payload = new Slice();
   private @Nullable Int2ObjectHashMap<List<Slice>> mergedPayloadsBySubject;
   private int subjectIndex = -1;
-  private long seed;
+  private byte[] seed = Bytes.EMPTY;
 
   public InputCursor(byte[] entry) {
     reader = new WireReader(entry, RecordCursor.getRecordsEnd(entry), entry.length);
@@ -26,9 +28,14 @@ public final class InputCursor {
         payload.readFrom(reader);
         subjectIndex++;
       }
-      case CHECKPOINT -> seed = record.hasSeed() ? reader.readLong() : 0;
+      case CHECKPOINT -> seed = readSeed(record.getSeedBytes());
       default -> {}
     }
+  }
+
+  private byte[] readSeed(int sizeBytes) {
+    int offset = reader.skip(sizeBytes);
+    return Arrays.copyOfRange(reader.getArray(), offset, offset + sizeBytes);
   }
 
   /** Returns a copy of the invocation that {@code checkpoint}, the current record, describes. */

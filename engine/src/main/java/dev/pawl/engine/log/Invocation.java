@@ -1,10 +1,17 @@
 package dev.pawl.engine.log;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.Trap;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Everything besides the instance that decides what a callback does. Mutable, for reuse. */
 public final class Invocation {
+  /** The size of a cryptographic generator's seed. That of the other generator has 8 bytes. */
+  public static final int SECURE_SEED_BYTES = 32;
+
   private static final Slice NO_INPUT = new Slice();
   private static final Callback[] CALLBACKS = Callback.values();
   private static final int MESSAGE_ORDINAL = Callback.MESSAGE.ordinal();
@@ -18,7 +25,8 @@ public final class Invocation {
 
   private int moduleVersion;
   private long timeMillis;
-  private long seed;
+  private byte[] seed = Bytes.EMPTY;
+  private @Nullable RandomGenerator seedSource;
 
   private Router router =
       (streamName, _) -> {
@@ -50,7 +58,9 @@ public final class Invocation {
     set(other.getCallback(), other.argument, other.key, other.input);
     isResubmitted = other.isResubmitted;
     isMissingExportAllowed = other.isMissingExportAllowed;
-    return setRecordedValues(other.moduleVersion, other.timeMillis, other.seed);
+    setRecordedValues(other.moduleVersion, other.timeMillis, other.seed);
+    seedSource = other.seedSource;
+    return this;
   }
 
   /** Marks the second run of a trapped callback, which consumes no timer. */
@@ -59,12 +69,34 @@ public final class Invocation {
     return this;
   }
 
-  /** Sets the values that the checkpoint records for replay. */
-  public Invocation setRecordedValues(int moduleVersion, long timeMillis, long seed) {
+  /** Sets the values that a checkpoint has recorded. {@code seed} is empty if it used none. */
+  public Invocation setRecordedValues(int moduleVersion, long timeMillis, byte[] seed) {
     this.moduleVersion = moduleVersion;
     this.timeMillis = timeMillis;
     this.seed = seed;
+    seedSource = null;
     return this;
+  }
+
+  /** Sets the values of a new callback, which draws a seed from {@code source} if it needs one. */
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a G1 barrier with a fence.
+  public Invocation setNewValues(int moduleVersion, long timeMillis, RandomGenerator source) {
+    this.moduleVersion = moduleVersion;
+    this.timeMillis = timeMillis;
+    if (seedSource != source) {
+      seedSource = source;
+      seed = Bytes.EMPTY;
+    }
+    return this;
+  }
+
+  /** Returns a new seed, or the recorded one, which is cut or padded with zeros to the size. */
+  public byte[] drawSeed(int sizeBytes) {
+    byte[] result = Arrays.copyOf(seed, sizeBytes);
+    if (seedSource != null) {
+      seedSource.nextBytes(result);
+    }
+    return result;
   }
 
   /** Sets what resolves {@code send} calls. It stays for later callbacks, and is not copied. */
@@ -118,7 +150,7 @@ public final class Invocation {
     return timeMillis;
   }
 
-  public long getSeed() {
+  public byte[] getRecordedSeed() {
     return seed;
   }
 }

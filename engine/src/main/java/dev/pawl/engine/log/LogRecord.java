@@ -115,9 +115,12 @@ public class LogRecord {
     return (flags & Checkpoint.IN_PLACE_FLAG) != 0;
   }
 
-  /** Returns whether the callback drew a random value, so that its seed is among the inputs. */
-  boolean hasSeed() {
-    return (flags & Checkpoint.SEEDED_FLAG) != 0;
+  /** Returns the size of the callback's seed among the inputs, or 0 if it drew no random value. */
+  int getSeedBytes() {
+    if ((flags & Checkpoint.SEEDED_FLAG) == 0) {
+      return 0;
+    }
+    return (flags & Checkpoint.SECURE_SEED_FLAG) != 0 ? Invocation.SECURE_SEED_BYTES : Long.BYTES;
   }
 
   /** Returns by how much this record raises the partition's position before it takes effect. */

@@ -6,7 +6,7 @@ package dev.pawl.engine.log;
  * <pre>
  * entry:  | format version u8 | offset of the inputs u32 | {@link EntryHeader} | records | inputs |
  * record: | type in 5 bits, 3 flags | type u8, from 31 on | position step, if flagged | fields |
- * inputs: | in order of the records: each subject's payload, sized, and each used seed u64 |
+ * inputs: | in order of the records: each subject's payload, sized, and each used seed |
  *         | for each message that {@link DeltaMerger} merged: index of the subject, payload, sized |
  * </pre>
  *

@@ -6,6 +6,7 @@ import dev.pawl.sandbox.Callback;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -111,8 +112,9 @@ class EntryFormatTest {
     Callback callback = random.nextBoolean() ? Callback.MESSAGE : Callback.TIMER;
     boolean isTrapped = random.nextBoolean();
     long timeMillis = TIME_MILLIS - pickSmallValue();
-    long seed = random.nextLong();
-    boolean hasUsedSeed = random.nextBoolean();
+    byte[] seed =
+        new byte[List.of(0, 0, Long.BYTES, Invocation.SECURE_SEED_BYTES).get(random.nextInt(4))];
+    random.nextBytes(seed);
     long positionStep = random.nextInt(3);
     Invocation invocation =
         new Invocation()
@@ -123,7 +125,7 @@ class EntryFormatTest {
     }
     keepCopy(
         writer.writeCheckpoint(
-            new Checkpoint().open(moduleId, 5, invocation).setOutcome(isTrapped, hasUsedSeed)));
+            new Checkpoint().open(moduleId, 5, invocation).setOutcome(isTrapped, seed)));
     return List.of(
         moduleId,
         version,
@@ -131,7 +133,7 @@ class EntryFormatTest {
         callback,
         isTrapped,
         timeMillis,
-        hasUsedSeed ? seed : 0,
+        HexFormat.of().formatHex(seed),
         positionStep);
   }
 
@@ -168,7 +170,7 @@ class EntryFormatTest {
               record.getCallback(),
               record.isTrapped(),
               record.getCallbackTimeMillis(),
-              inputs.copyInvocation(record).getSeed(),
+              HexFormat.of().formatHex(inputs.copyInvocation(record).getRecordedSeed()),
               record.getPositionStep());
       default ->
           List.of(record.getTenantId(), record.getStreamId(), record.getId(), record.getValue());
