@@ -88,6 +88,10 @@ abstract class ClientCommand implements Callable<Integer> {
     return timeout;
   }
 
+  final PrintWriter getOut() {
+    return spec.commandLine().getOut();
+  }
+
   final PrintWriter getErr() {
     return spec.commandLine().getErr();
   }

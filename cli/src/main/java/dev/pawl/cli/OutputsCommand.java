@@ -60,6 +60,13 @@ final class OutputsCommand extends OutputScopeCommand {
               + " A batch is committed only once the command has succeeded.")
   private @Nullable String batchCommand;
 
+  @Option(
+      names = "--commit-on-read",
+      description =
+          "Lets --subscription print into a pipe or socket. Outputs are committed once its reader has"
+              + " them, and are lost if it then fails.")
+  private boolean commitsOnRead;
+
   private final AtomicLong printedCount = new AtomicLong();
   private CompletableFuture<Done> lastCommit = CompletableFuture.completedFuture(new Done());
   private @Nullable Cursor processedCursor;
@@ -72,6 +79,7 @@ final class OutputsCommand extends OutputScopeCommand {
 
   @Override
   void run(PawlClient client, Printer printer) throws IOException {
+    requireSafeDestination();
     Shard selectedShard = Shard.parse(shard);
     int streamId = findStreamId(client);
     if (subscription != null) {
@@ -104,13 +112,28 @@ final class OutputsCommand extends OutputScopeCommand {
         }
       }
       if (subscription != null) {
-        if (!waitUntilPrintedIsRead()) {
+        if (!waitUntilDelivered()) {
           throw new IOException(
               "the last outputs are not committed, because the reader of standard output has exited"
                   + " or has read nothing for --timeout");
         }
         consumer.commit();
       }
+    }
+  }
+
+  private void requireSafeDestination() throws IOException {
+    boolean commitsPrinted = subscription != null && batchCommand == null;
+    if (commitsOnRead && !commitsPrinted) {
+      throw createUsageError("--commit-on-read needs --subscription, and excludes --exec");
+    } else if (commitsPrinted
+        && !commitsOnRead
+        && getOut() instanceof StandardStream out
+        && !out.isFileOrTerminal()) {
+      throw createUsageError(
+          "standard output is a pipe or socket, whose reader could fail after its outputs are"
+              + " committed; run the reader with --exec, redirect to a file, or accept that with"
+              + " --commit-on-read");
     }
   }
 
@@ -145,9 +168,13 @@ final class OutputsCommand extends OutputScopeCommand {
     }
   }
 
-  /** A pipe discards its unread bytes when its reader exits. */
-  private boolean waitUntilPrintedIsRead() throws IOException {
-    return batchCommand != null || OutputPipe.waitUntilEmpty(getTimeout());
+  /** A power loss discards unsynced bytes, and a pipe its unread ones when its reader exits. */
+  private boolean waitUntilDelivered() throws IOException {
+    if (batchCommand != null || !(getOut() instanceof StandardStream out)) {
+      return true;
+    }
+    out.syncFile();
+    return OutputPipe.waitUntilEmpty(getTimeout());
   }
 
   private void commitIfDue(OutputConsumer consumer) throws IOException {
@@ -162,7 +189,7 @@ final class OutputsCommand extends OutputScopeCommand {
         throw e;
       }
     }
-    if (waitUntilPrintedIsRead()) {
+    if (waitUntilDelivered()) {
       lastCommit = consumer.commitAsync(consumer.getCursor());
     }
     lastCommitNanos = System.nanoTime();

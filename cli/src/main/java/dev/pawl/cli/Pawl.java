@@ -1,6 +1,5 @@
 package dev.pawl.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.backup.DamagedBackupException;
@@ -13,14 +12,10 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.config.DnsCache;
 import dev.pawl.verify.VerifyCommand;
-import java.io.BufferedWriter;
 import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -49,7 +44,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     description = "A stream processor for sandboxed, durable, per-key modules.")
 public final class Pawl {
-  private static final int OUTPUT_BUFFER_CHARS = 64 << 10;
 
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
@@ -79,9 +73,9 @@ public final class Pawl {
 
   public static void main(String[] arguments) {
     DnsCache.shortenRetention();
-    // Unlike System.out, a plain stream lets the writer notice a closed pipe.
-    PrintWriter out = createWriter(FileDescriptor.out);
-    PrintWriter err = createWriter(FileDescriptor.err);
+
+    PrintWriter out = new StandardStream(FileDescriptor.out, Path.of("/dev/stdout"));
+    PrintWriter err = new StandardStream(FileDescriptor.err, Path.of("/dev/stderr"));
     int exitStatus = execute(out, err, arguments);
     out.flush();
     err.flush();
@@ -121,11 +115,6 @@ public final class Pawl {
       }
     }
     return SUBCOMMANDS;
-  }
-
-  private static PrintWriter createWriter(FileDescriptor descriptor) {
-    Writer writer = new OutputStreamWriter(new FileOutputStream(descriptor), UTF_8);
-    return new PrintWriter(new BufferedWriter(writer, OUTPUT_BUFFER_CHARS), true);
   }
 
   private static int reportUsageError(ParameterException error) {

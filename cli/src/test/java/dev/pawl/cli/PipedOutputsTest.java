@@ -2,8 +2,9 @@ package dev.pawl.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,7 @@ class PipedOutputsTest extends ClientCommandsTestBase {
   void outputsThatStayInThePipeAreNotCommitted() throws IOException, InterruptedException {
     sendPayloads("truck", "a", "b");
 
-    Process process = createOutputsCommand("--timeout=5s").start();
+    Process process = createOutputsCommand("--timeout=5s", "--commit-on-read").start();
     try {
       assertThat(process.waitFor()).isEqualTo(1);
     } finally {
@@ -27,7 +28,7 @@ class PipedOutputsTest extends ClientCommandsTestBase {
   void outputThatAnExitedReaderHasLeftIsNotCommitted() throws IOException, InterruptedException {
     sendPayloads("truck", "a");
 
-    assertThat(runPipeline("dd bs=1 count=1")).isEqualTo(1);
+    assertThat(runPipeline("dd bs=1 count=1", "--commit-on-read")).isEqualTo(1);
 
     assertThat(countUncommittedOutputs()).isEqualTo(1);
   }
@@ -36,26 +37,38 @@ class PipedOutputsTest extends ClientCommandsTestBase {
   void outputsThatASlowReaderHasReadAreCommitted() throws IOException, InterruptedException {
     sendPayloads("truck", "a", "b");
 
-    assertThat(runPipeline("while read -r line; do sleep 0.5; done")).isZero();
+    assertThat(runPipeline("while read -r line; do sleep 0.5; done", "--commit-on-read")).isZero();
 
     assertThat(countUncommittedOutputs()).isZero();
   }
 
   @Test
-  @ExpectedFailure(value = "D15", message = "outputs that nobody has handled")
   void outputsThatAFailedReaderHasReadAreNotCommitted() throws IOException, InterruptedException {
     sendPayloads("truck", "a", "b");
 
-    runPipeline("cat; exit 1");
+    assertThat(runPipeline("cat; exit 1", "--timeout=5s")).isEqualTo(2);
 
     assertThat(countUncommittedOutputs()).as("outputs that nobody has handled").isEqualTo(2);
   }
 
+  @Test
+  void outputsInAFileAreCommitted() throws IOException, InterruptedException {
+    sendPayloads("truck", "a", "b");
+    Path file = writeFile("outputs.jsonl", "");
+
+    assertThat(createOutputsCommand("--json").redirectOutput(file.toFile()).start().waitFor())
+        .isZero();
+
+    assertThat(Files.readAllLines(file)).hasSize(2);
+    assertThat(countUncommittedOutputs()).isZero();
+  }
+
   /** Returns the exit status of {@code pawl outputs}, whose reader is {@code shellCommand}. */
-  private int runPipeline(String shellCommand) throws IOException, InterruptedException {
+  private int runPipeline(String shellCommand, String option)
+      throws IOException, InterruptedException {
     ProcessBuilder reader = new ProcessBuilder("/bin/sh", "-c", shellCommand);
     List<Process> processes =
-        ProcessBuilder.startPipeline(List.of(createOutputsCommand("--json"), reader));
+        ProcessBuilder.startPipeline(List.of(createOutputsCommand("--json", option), reader));
     try {
       return processes.getFirst().waitFor();
     } finally {
@@ -63,8 +76,9 @@ class PipedOutputsTest extends ClientCommandsTestBase {
     }
   }
 
-  private ProcessBuilder createOutputsCommand(String option) {
-    return new ProcessBuilder(
+  private ProcessBuilder createOutputsCommand(String... options) {
+    ProcessBuilder builder =
+        new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
             "--enable-native-access=ALL-UNNAMED",
             "--class-path=" + System.getProperty("java.class.path"),
@@ -72,9 +86,9 @@ class PipedOutputsTest extends ClientCommandsTestBase {
             "outputs",
             stream,
             "--subscription=default",
-            "--data-dir=" + cluster.getDirectory(),
-            option)
-        .redirectError(ProcessBuilder.Redirect.DISCARD);
+            "--data-dir=" + cluster.getDirectory());
+    builder.command().addAll(List.of(options));
+    return builder.redirectError(ProcessBuilder.Redirect.DISCARD);
   }
 
   private int countUncommittedOutputs() throws IOException {
