@@ -151,10 +151,16 @@ final class InstanceCommand {
     private Path stateFile;
 
     @Option(
+        names = "--if-etag",
+        paramLabel = "ETAG",
+        description =
+            "Fails if the instance has changed since a read showed this etag. With 'absent', fails if it exists.")
+    private @Nullable String ifEtag;
+
+    @Option(
         names = "--if-generation",
         paramLabel = "N",
-        description =
-            "Fails if the instance was created, reset, put, rebuilt or moved to another version after generation N.")
+        description = "With --if-state-sha256, the condition for a cluster that shows no etags.")
     private @Nullable Long ifGeneration;
 
     @Option(
@@ -168,6 +174,8 @@ final class InstanceCommand {
     void validateArguments() {
       if (ifStateSha256 != null && ifGeneration == null) {
         throw createUsageError("--if-state-sha256 needs --if-generation");
+      } else if (ifEtag != null && ifGeneration != null) {
+        throw createUsageError("--if-etag includes the generation, so omit --if-generation");
       }
     }
 
@@ -175,7 +183,9 @@ final class InstanceCommand {
     void run(PawlClient client, Printer printer) throws IOException {
       byte[] state = ModuleFiles.readBytes(stateFile, "state", Limits.MAX_STATE_BYTES);
       Admin admin = client.getAdmin();
-      if (ifStateSha256 == null) {
+      if (ifEtag != null) {
+        admin.putInstanceIfEtag(name.tenant(), name.stream(), name.module(), key, state, ifEtag);
+      } else if (ifStateSha256 == null) {
         admin.putInstance(name.tenant(), name.stream(), name.module(), key, state, ifGeneration);
       } else {
         admin.putInstanceIfUnchanged(
@@ -203,8 +213,14 @@ final class InstanceCommand {
         required = true,
         paramLabel = "FILE",
         description =
-            "JSON Lines with key and state_base64, as 'instance list --json' prints them.")
+            "JSON Lines with key and state_base64, as 'instance list --json' prints them."
+                + " A line with an etag is imported only if its instance is unchanged.")
     private Path file;
+
+    @Option(
+        names = "--overwrite",
+        description = "Ignores etags, and so discards what has changed since the listing.")
+    private boolean overwrites;
 
     @Override
     void run(PawlClient client, Printer printer) throws IOException {
@@ -215,18 +231,30 @@ final class InstanceCommand {
       }
       InstanceImport states =
           client.getAdmin().startImport(name.tenant(), name.stream(), name.module());
+      states.setConflictListener(
+          conflict ->
+              getErr()
+                  .printf(
+                      "line %d: conflict: instance %s does not match the line's etag%n",
+                      conflict.lineNumber(), TerminalText.escape(conflict.key())));
       long totalCount =
-          InstanceStateReader.readAll(Files.newInputStream(file), states::checkLayout);
+          InstanceStateReader.readAll(
+              Files.newInputStream(file), overwrites, (state, _) -> states.checkLayout(state));
       try (var _ =
           Progress.start(
               getErr(),
               () -> Progress.formatBar(states.getImportedCount(), totalCount, "states imported"))) {
-        InstanceStateReader.readAll(Files.newInputStream(file), states::add);
+        InstanceStateReader.readAll(Files.newInputStream(file), overwrites, states::add);
         states.finish();
       }
       printer.printOutcome(
           "Imported %,d states into %s.".formatted(states.getImportedCount(), name),
-          new Row().add("imported_count", states.getImportedCount()));
+          new Row()
+              .add("imported_count", states.getImportedCount())
+              .add("conflict_count", states.getConflictCount()));
+      if (states.getConflictCount() > 0) {
+        throw states.createConflictError();
+      }
     }
   }
 

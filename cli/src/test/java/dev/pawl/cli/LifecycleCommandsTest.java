@@ -8,7 +8,6 @@ import dev.pawl.client.InstanceImport;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.Sha256;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +56,8 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
       lines.append("{\"key\": \"new-%d\", \"state_base64\": \"bmV3\"}\n".formatted(index));
     }
     String file = writeFile("states.jsonl", lines.toString()).toString();
-    JsonNode result = run("instance", "import", module, "--file", file, "--json").parseRecord();
+    JsonNode result =
+        run("instance", "import", module, "--file", file, "--overwrite", "--json").parseRecord();
     assertThat(result.get("imported_count").asLong()).isEqualTo(5_037);
     assertThat(getState("bus-3") + getState("new-4999")).isEqualTo(state + "new");
     assertThat(getUsage("instance_count")).isEqualTo(5_037);
@@ -116,7 +116,6 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "D23", message = "state after the import")
   void importOfAListingKeepsALaterMessage() throws IOException {
     sendPayloads("truck", "a");
     String listed = run("instance", "list", module, "--json").assertSuccess().out();
@@ -129,7 +128,6 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "core2/10", message = "state after the put")
   void putWithOnlyAGenerationKeepsALaterMessage() throws IOException {
     sendPayloads("truck", "a");
     String generation =
@@ -138,9 +136,68 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
     assertThat(getState("truck")).isEqualTo("ab");
     String file = writeFile("state.bin", "put").toString();
 
-    run("instance", "put", module, "truck", "--state-file", file, "--if-generation", generation);
+    assertThat(
+            run(
+                    "instance",
+                    "put",
+                    module,
+                    "truck",
+                    "--state-file",
+                    file,
+                    "--if-generation",
+                    generation)
+                .err())
+        .contains("INVALID_ARGUMENT", "--if-etag");
 
     assertThat(getState("truck")).as("state after the put").isEqualTo("ab");
+  }
+
+  @Test
+  void importReportsEachLineWhoseInstanceChangedOrWasErased() throws IOException {
+    sendCsv(0, 200).assertSuccess();
+    String listed = run("instance", "list", module, "--json").assertSuccess().out();
+    String file = writeFile("states.jsonl", listed).toString();
+    sendPayloads("bus-3", "+");
+    run("key", "erase", stream, "bus-4").assertSuccess();
+
+    var result = run("instance", "import", module, "--file", file, "--json");
+
+    assertThat(result.out()).contains("\"imported_count\":35", "\"conflict_count\":2");
+    List<String> lines = listed.lines().toList();
+    for (String key : List.of("bus-3", "bus-4")) {
+      long earlierCount = lines.stream().takeWhile(line -> !line.contains('"' + key + '"')).count();
+      assertThat(result.err())
+          .contains("line %d: conflict: instance %s ".formatted(earlierCount + 1, key));
+    }
+    assertThat(getState("bus-3")).endsWith("+");
+    assertThat(run("instance", "get", module, "bus-4").err()).contains("NOT_FOUND");
+
+    deployAppender('!', "--reset-state").assertSuccess();
+    sendPayloads("bus-5", "new");
+    assertThat(run("instance", "import", module, "--file", file, "--json").out())
+        .contains("\"imported_count\":36", "\"conflict_count\":1");
+    assertThat(getState("bus-5")).startsWith("new");
+  }
+
+  @Test
+  void putWithAnEtagAppliesOnlyToTheStateThatWasRead() throws IOException {
+    String file = writeFile("state.bin", "put").toString();
+    String[] put = {"instance", "put", module, "truck", "--state-file", file, "--if-etag"};
+    run(concatenate(put, "absent")).assertSuccess();
+    String staleEtag = getEtag("truck");
+    sendPayloads("truck", "a");
+
+    assertThat(run(concatenate(put, staleEtag)).err()).contains("GENERATION_MISMATCH");
+    assertThat(run(concatenate(put, "absent")).err()).contains("GENERATION_MISMATCH");
+    assertThat(run(concatenate(put, "7")).err()).contains("INVALID_ARGUMENT");
+    assertThat(getState("truck")).isEqualTo("puta");
+    run(concatenate(put, getEtag("truck"))).assertSuccess();
+    assertThat(getState("truck")).isEqualTo("put");
+    assertThat(run(concatenate(put, staleEtag)).err()).contains("GENERATION_MISMATCH");
+  }
+
+  private String getEtag(String key) throws IOException {
+    return run("instance", "get", module, key, "--json").parseRecord().get("etag").asText();
   }
 
   @Test

@@ -33,6 +33,7 @@ import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Etag;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.ModuleDefinition;
@@ -533,7 +534,8 @@ public final class Admin {
    * Replaces an instance's state, or creates the instance. It keeps its timers, and gets a new
    * generation on the version that its key runs, whose layout the state must have.
    *
-   * @param ifGeneration the generation that the caller read, or null for no condition
+   * @param ifGeneration must be null, because no message changes a generation. Use {@link
+   *     #putInstanceIfEtag} for a condition.
    */
   public void putInstance(
       String tenant,
@@ -542,7 +544,25 @@ public final class Admin {
       String key,
       byte[] state,
       @Nullable Long ifGeneration) {
-    putState(tenant, stream, module, new InstanceState(key, state), ifGeneration, null);
+    if (ifGeneration != null) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a generation alone would let the put discard later messages; pass the etag that the read"
+              + " returned instead, as --if-etag, if_etag or to putInstanceIfEtag");
+    }
+    putState(tenant, stream, module, new InstanceState(key, state), null);
+  }
+
+  /**
+   * Like {@link #putInstance}, but fails with {@link ErrorCode#GENERATION_MISMATCH} if the
+   * instance's state or lifetime has changed since the caller read it.
+   *
+   * @param ifEtag that of the instance that the caller read, or {@link Etag#ABSENT}
+   */
+  public void putInstanceIfEtag(
+      String tenant, String stream, String module, String key, byte[] state, String ifEtag) {
+    Etag.checkCondition(ifEtag);
+    putState(tenant, stream, module, new InstanceState(key, state).withEtag(ifEtag), null);
   }
 
   /**
@@ -564,7 +584,7 @@ public final class Admin {
           ErrorCode.INVALID_ARGUMENT, "the state's SHA-256 must have 64 hexadecimal digits");
     }
     var condition = new StateCondition(ifGeneration, ifStateSha256.toLowerCase(Locale.ROOT));
-    putState(tenant, stream, module, new InstanceState(key, state), 0L, condition);
+    putState(tenant, stream, module, new InstanceState(key, state), condition);
   }
 
   private void putState(
@@ -572,7 +592,6 @@ public final class Admin {
       String stream,
       String module,
       InstanceState instance,
-      @Nullable Long ifGeneration,
       @Nullable StateCondition ifState) {
     instance.checkSize();
     StreamDefinition target = client.findStream(tenant, stream);
@@ -584,7 +603,8 @@ public final class Admin {
             streamId,
             module,
             List.of(instance),
-            ifGeneration,
+            // A node that would ignore the condition refuses this generation.
+            ifState == null && instance.ifEtag() == null ? null : Long.valueOf(0),
             definition.id(),
             definition.getCurrentVersion().layout(),
             ifState));

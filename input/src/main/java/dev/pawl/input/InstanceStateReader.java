@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Etag;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
@@ -14,12 +15,12 @@ import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads JSON Lines with {@code key}, {@code state_base64} and optionally {@code module_version},
- * and ignores their other fields.
+ * Reads JSON Lines with {@code key}, {@code state_base64} and optionally {@code module_version} and
+ * {@code etag}. The other fields of a listing describe the instance, and are ignored.
  */
 public final class InstanceStateReader {
   private static final JsonFactory FACTORY =
@@ -29,23 +30,33 @@ public final class InstanceStateReader {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
+  private record Line(long number, InstanceState state) {}
+
   private InstanceStateReader() {}
 
-  /** Passes each state to {@code action}, and returns their count. An error names its line. */
-  public static long readAll(InputStream input, Consumer<InstanceState> action) throws IOException {
+  /**
+   * Passes each state to {@code action} with its line number, and returns their count. An error
+   * names its line.
+   *
+   * @param overwrites whether to drop the etags
+   */
+  public static long readAll(
+      InputStream input, boolean overwrites, ObjLongConsumer<InstanceState> action)
+      throws IOException {
     try (JsonParser parser = FACTORY.createParser(input)) {
       long count = 0;
-      for (InstanceState state = readNext(parser); state != null; state = readNext(parser)) {
-        action.accept(state);
-        count++;
+      for (Line line; (line = readNext(parser, overwrites)) != null; count++) {
+        action.accept(line.state(), line.number());
       }
       return count;
     }
   }
 
-  private static @Nullable InstanceState readNext(JsonParser parser) throws IOException {
+  private static @Nullable Line readNext(JsonParser parser, boolean overwrites) throws IOException {
     try {
-      return parser.nextToken() == null ? null : readObject(parser);
+      return parser.nextToken() == null
+          ? null
+          : new Line(parser.currentTokenLocation().getLineNr(), readObject(parser, overwrites));
     } catch (JsonProcessingException e) {
       throw createError(
           parser, ErrorCode.INVALID_ARGUMENT, "invalid JSON: " + e.getOriginalMessage());
@@ -57,9 +68,11 @@ public final class InstanceStateReader {
     }
   }
 
-  private static InstanceState readObject(JsonParser parser) throws IOException {
+  private static InstanceState readObject(JsonParser parser, boolean overwrites)
+      throws IOException {
     String key = null;
     byte[] state = null;
+    String etag = null;
     int moduleVersion = PartitionRequest.UNCHECKED;
     boolean isObject = parser.isExpectedStartObjectToken();
     while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
@@ -71,6 +84,15 @@ public final class InstanceStateReader {
               ErrorCode.INVALID_ARGUMENT, "module_version must be a positive integer");
         }
         moduleVersion = parser.getIntValue();
+      } else if (name.strip().equalsIgnoreCase("etag")
+          && value != JsonToken.VALUE_NULL
+          && !overwrites) {
+        if (!name.equals("etag")) {
+          throw new PawlException(
+              ErrorCode.INVALID_ARGUMENT, "field \"" + name + "\" must be spelled \"etag\"");
+        }
+        etag = parser.getText();
+        Etag.checkCondition(etag);
       } else if (value != JsonToken.VALUE_STRING) {
         parser.skipChildren();
       } else if (name.equals("key")) {
@@ -84,7 +106,7 @@ public final class InstanceStateReader {
           ErrorCode.INVALID_ARGUMENT,
           "expected a JSON object with the strings key and state_base64");
     }
-    InstanceState instance = new InstanceState(key, state, moduleVersion);
+    InstanceState instance = new InstanceState(key, state, moduleVersion, etag);
     instance.checkSize();
     return instance;
   }

@@ -134,8 +134,19 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
     }
   }
 
+  /** {@code etag} is an {@link Etag}, or null without {@link ClusterFeature#INSTANCE_ETAGS}. */
   record Instance(
-      String key, long generation, int moduleVersion, byte[] state, List<Timer> timers) {}
+      String key,
+      long generation,
+      int moduleVersion,
+      byte[] state,
+      List<Timer> timers,
+      @Nullable String etag) {
+    public Instance(
+        String key, long generation, int moduleVersion, byte[] state, List<Timer> timers) {
+      this(key, generation, moduleVersion, state, timers, null);
+    }
+  }
 
   record Timer(int id, long deadlineMillis) {}
 
@@ -205,15 +216,50 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
         int streamId, String module, List<InstanceState> instances, @Nullable Long ifGeneration) {
       this(streamId, module, instances, ifGeneration, UNCHECKED, UNCHECKED, null);
     }
+
+    /** If a state has an etag, a node that would ignore it gets a generation that it refuses. */
+    public static PutInstances of(
+        int streamId, ModuleDefinition module, List<InstanceState> states) {
+      return new PutInstances(
+          streamId,
+          module.name(),
+          states,
+          states.stream().anyMatch(state -> state.ifEtag() != null) ? Long.valueOf(0) : null,
+          module.id(),
+          module.getCurrentVersion().layout(),
+          null);
+    }
   }
+
+  /** Finds the states whose {@link InstanceState#ifEtag} fails now. Their bytes are not needed. */
+  @Operation(roles = ADMIN, effect = NONE)
+  record FindConflicts(int streamId, String module, int moduleId, List<InstanceState> instances)
+      implements PartitionRequest<Conflicts> {}
+
+  /** {@code indexes} refer to the request's instances, and ascend. */
+  record Conflicts(List<Integer> indexes) {}
 
   /** What a client read: a generation, and the state's hash in lower-case hexadecimal. */
   record StateCondition(long generation, String sha256) {}
 
-  /** {@code moduleVersion} is a version whose layout the state has, or {@link #UNCHECKED}. */
-  record InstanceState(String key, byte[] state, int moduleVersion) {
+  /**
+   * The new state of a key.
+   *
+   * @param moduleVersion a version whose layout the state has, or {@link #UNCHECKED}
+   * @param ifEtag the {@link Etag} that the instance must have, {@link Etag#ABSENT}, or null. If
+   *     any state of a request has one, the request's own conditions do not count.
+   */
+  record InstanceState(String key, byte[] state, int moduleVersion, @Nullable String ifEtag) {
     public InstanceState(String key, byte[] state) {
       this(key, state, UNCHECKED);
+    }
+
+    public InstanceState(String key, byte[] state, int moduleVersion) {
+      this(key, state, moduleVersion, null);
+    }
+
+    public InstanceState withEtag(@Nullable String newEtag) {
+      return new InstanceState(key, state, moduleVersion, newEtag);
     }
 
     /**

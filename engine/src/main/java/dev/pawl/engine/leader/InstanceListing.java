@@ -48,7 +48,7 @@ final class InstanceListing {
     }
     byte[] instance = callbacks.getPrepared(module, key);
     if (Instances.exists(instance)) {
-      instances.add(InstanceRequests.describe(leader.state(), key, instance));
+      instances.add(InstanceRequests.describe(leader, key, instance));
       pageBytes += instance.length;
     }
     leader

@@ -7,14 +7,16 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.Instances;
-import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Etag;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import java.util.List;
@@ -55,7 +57,7 @@ final class InstanceRequests {
             return;
           }
           call.reserveReply(instance.length);
-          call.replyAfterConfirmation(describe(leader.state(), key, instance));
+          call.replyAfterConfirmation(describe(leader, key, instance));
         });
   }
 
@@ -82,15 +84,29 @@ final class InstanceRequests {
         });
   }
 
+  /** Returns whether an instance, which may be absent, meets {@link InstanceState#ifEtag}. */
+  boolean matchesEtag(String condition, byte[] instance) {
+    if (condition.equals(Etag.ABSENT)) {
+      return !Instances.exists(instance);
+    }
+    Etag etag = Etag.parse(condition);
+    return Instances.exists(instance)
+        && isInLifetime(etag.generation(), instance)
+        && etag.equals(computeEtag(leader, instance, etag.generation()));
+  }
+
+  private boolean isInLifetime(long generation, byte[] instance) {
+    return generation >= Instances.getFirstGeneration(instance)
+        && generation <= leader.state().getPublishedGeneration(instance)
+        && !leader.state().getLostPositions().contains(generation);
+  }
+
   void checkGeneration(long expected, byte[] instance) {
-    long current = leader.state().getPublishedGeneration(instance);
-    if (expected < Instances.getFirstGeneration(instance)
-        || expected > current
-        || leader.state().getLostPositions().contains(expected)) {
+    if (!isInLifetime(expected, instance)) {
       throw new PawlException(
           ErrorCode.GENERATION_MISMATCH,
           "the instance has generation "
-              + current
+              + leader.state().getPublishedGeneration(instance)
               + ", and its lifetime does not include generation "
               + expected);
     }
@@ -158,12 +174,24 @@ final class InstanceRequests {
     return key;
   }
 
-  static Instance describe(PartitionState state, Slice key, byte[] instance) {
+  static Instance describe(LeaderContext leader, Slice key, byte[] instance) {
+    boolean hasEtags =
+        leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.INSTANCE_ETAGS);
+    long generation = leader.state().getPublishedGeneration(instance);
     return new Instance(
         key.decodeText(),
-        state.getPublishedGeneration(instance),
+        generation,
         Instances.getModuleVersion(instance),
         Instances.viewState(instance, new Slice()).toByteArray(),
-        Timers.toList(Instances.viewTimers(instance, new Slice())));
+        Timers.toList(Instances.viewTimers(instance, new Slice())),
+        hasEtags ? computeEtag(leader, instance, generation).encode() : null);
+  }
+
+  private static Etag computeEtag(LeaderContext leader, byte[] instance, long generation) {
+    return Etag.of(
+        leader.loop().directory().getDefinitions().getPartitioner(),
+        Instances.getModuleId(instance),
+        generation,
+        Instances.viewState(instance, new Slice()).toByteArray());
   }
 }

@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
@@ -145,15 +146,20 @@ final class Rebuild {
               : failure);
     }
     Slice key = copy.encodeKey();
-    Instance before = InstanceRequests.describe(leader.state(), key, instance);
+    Instance before = InstanceRequests.describe(leader, key, instance);
     if (request.isDryRun()) {
-      return copy.describeResult(before, before.generation());
+      // With this etag, the result can be imported in place of the state that it was compared with.
+      return copy.describeResult(before, before.generation(), before.etag());
     }
     leader
         .log()
         .appendRebuild(
             stream, module.getId(), key, instance, copy.getVersion(), copy.getInstance());
-    return copy.describeResult(before, leader.state().getPosition());
+    byte[] rebuilt = requireNonNull(leader.state().getInstances().find(module.getId(), key));
+    return copy.describeResult(
+        before,
+        leader.state().getPosition(),
+        InstanceRequests.describe(leader, key, rebuilt).etag());
   }
 
   private @Nullable Failure findRefusal(

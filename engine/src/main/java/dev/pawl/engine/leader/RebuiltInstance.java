@@ -249,9 +249,10 @@ final class RebuiltInstance {
   }
 
   /** Describes the result, which has replaced {@code before} as {@code generation}, or would. */
-  Rebuilt describeResult(Instance before, long generation) {
+  Rebuilt describeResult(Instance before, long generation, @Nullable String etag) {
     Instance after =
-        new Instance(key, generation, version, getInstance().getState(), getInstance().getTimers());
+        new Instance(
+            key, generation, version, getInstance().getState(), getInstance().getTimers(), etag);
     return new Rebuilt(before, after, inputCount, skippedCount);
   }
 

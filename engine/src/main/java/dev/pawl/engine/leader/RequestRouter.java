@@ -17,6 +17,7 @@ import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
+import dev.pawl.protocol.PartitionRequest.FindConflicts;
 import dev.pawl.protocol.PartitionRequest.FindUndelivered;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
@@ -168,6 +169,8 @@ final class RequestRouter {
               new VersionRetirement(leader, callbacks, call, request)::runStep);
       case ChangeInstance request ->
           instances.changeInstance(call, authorize(call, request.streamId()), request);
+      case FindConflicts request ->
+          puts.findConflicts(call, authorize(call, request.streamId()), request);
       case PutInstances request ->
           puts.putInstances(call, authorize(call, request.streamId()), request);
       case ReplayInstance request ->

@@ -147,16 +147,21 @@ final class Api {
                 MODULE + "/instances",
                 bindAdmin(InstanceEndpoints::listInstances, PAGE_BYTES),
                 "page_token"),
-            Route.of("POST", MODULE + "/instances", bindOnce(InstanceEndpoints::importInstances))
+            Route.of(
+                    "POST",
+                    MODULE + "/instances",
+                    bindOnce(InstanceEndpoints::importInstances),
+                    "overwrite")
                 .withInputs(BODY, IDEMPOTENCY_KEY),
             Route.of(
                     "PUT",
                     INSTANCE,
                     bindOnce(InstanceEndpoints::putInstance),
+                    "if_etag",
                     "if_generation",
                     "if_state_sha256")
                 .withInputs(BODY, IDEMPOTENCY_KEY)
-                .allowRepeatIf(hasParameter("if_generation")),
+                .allowRepeatIf(hasParameter("if_etag").or(hasParameter("if_generation"))),
             Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance, OBJECT_BYTES)),
             Route.of(
                     "DELETE",
@@ -430,7 +435,7 @@ final class Api {
             Problems.describeProblem(
                 HttpResponseStatus.PRECONDITION_FAILED,
                 "PRECONDITION_FAILED",
-                "the header %s is not supported; a reset or delete of an instance takes the query parameter if_generation"
+                "the header %s is not supported; a put of an instance takes the query parameter if_etag, and a reset or delete if_generation"
                     .formatted(precondition))));
   }
 

@@ -1,9 +1,11 @@
 package dev.pawl.server.http;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
 import dev.pawl.client.InstanceImport;
 import dev.pawl.client.RebuildSummary;
 import dev.pawl.input.InstanceStateReader;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
@@ -12,6 +14,7 @@ import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,7 +53,14 @@ final class InstanceEndpoints {
     String key = exchange.getPathParameter("key");
     Long generation = findGeneration(exchange);
     String sha256 = exchange.findQueryParameter("if_state_sha256");
-    if (sha256 == null) {
+    String etag = exchange.findQueryParameter("if_etag");
+    if (etag != null) {
+      if (generation != null || sha256 != null) {
+        throw Problems.createInvalidArgument("if_etag replaces if_generation and if_state_sha256");
+      }
+      admin.putInstanceIfEtag(
+          path.tenant(), path.stream(), path.module(), key, exchange.readBody(), etag);
+    } else if (sha256 == null) {
       admin.putInstance(
           path.tenant(), path.stream(), path.module(), key, exchange.readBody(), generation);
     } else if (generation == null) {
@@ -72,10 +82,33 @@ final class InstanceEndpoints {
     ModulePath path = ModulePath.of(exchange);
     byte[] body = exchange.readBody();
     InstanceImport states = admin.startImport(path.tenant(), path.stream(), path.module());
-    InstanceStateReader.readAll(new ByteArrayInputStream(body), states::checkLayout);
-    InstanceStateReader.readAll(new ByteArrayInputStream(body), states::add);
+    boolean overwrites = exchange.getBooleanParameter("overwrite", false);
+    List<Long> conflictLines = new ArrayList<>();
+    states.setConflictListener(conflict -> conflictLines.add(conflict.lineNumber()));
+    InstanceStateReader.readAll(
+        new ByteArrayInputStream(body), overwrites, (state, _) -> states.checkLayout(state));
+    InstanceStateReader.readAll(new ByteArrayInputStream(body), overwrites, states::add);
     states.finish();
-    return Responses.createJson(new Row().add("imported_count", states.getImportedCount()));
+    if (conflictLines.isEmpty()) {
+      return Responses.createJson(new Row().add("imported_count", states.getImportedCount()));
+    }
+    exchange.markFailedSteps();
+    return describeConflicts(states, conflictLines);
+  }
+
+  private static FullHttpResponse describeConflicts(InstanceImport states, List<Long> lines) {
+    ErrorCode cause = ErrorCode.GENERATION_MISMATCH;
+    HttpResponseStatus status = Problems.getStatus(cause);
+    String detail =
+        "the instances of conflict_lines do not match their etags, and were left unchanged; list them again, or pass overwrite=true";
+    ObjectNode problem =
+        states.getImportedCount() == 0
+            ? Problems.describeProblem(status, cause.name(), detail)
+            : Problems.describeProblem(status, "PARTIALLY_APPLIED", detail)
+                .put("cause_code", cause.name());
+    problem.put("imported_count", states.getImportedCount());
+    lines.stream().sorted().forEach(problem.putArray("conflict_lines")::add);
+    return Problems.createResponse(problem);
   }
 
   static FullHttpResponse resetInstance(Exchange exchange, Admin admin) {

@@ -113,6 +113,7 @@ public final class Rows {
     return new Row()
         .add("key", instance.key())
         .add("generation", instance.generation())
+        .add("etag", instance.etag())
         .add("module_version", instance.moduleVersion())
         .add("timers", describeTimers(instance.timers()))
         .add("state", instance.state());

@@ -205,8 +205,9 @@ paths:
     post:
       operationId: importInstances
       x-commands: [instance import]
-      summary: Replaces the states of many instances, or creates them. The body is JSON Lines with key, state_base64 and optionally the module_version whose layout the state has.
+      summary: Replaces the states of many instances, or creates them. The body is JSON Lines with key, state_base64 and optionally the module_version whose layout the state has, and the etag that its instance must have. Lines whose etag fails are left out, and the problem lists them.
       parameters:
+        - { name: overwrite, in: query, schema: { type: boolean, default: false }, description: "Ignores the etags." }
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       requestBody:
         required: true
@@ -235,7 +236,8 @@ paths:
       x-commands: [instance put]
       summary: Replaces an instance's state with the body, or creates the instance.
       parameters:
-        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put, rebuilt or moved to another version after this generation, or does not have the layout that its key runs." }
+        - { name: if_etag, in: query, schema: { type: string }, description: "Fails with GENERATION_MISMATCH if the instance has changed since a read returned this etag. With 'absent', fails if the instance exists." }
+        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "The generation that was read. Needs if_state_sha256." }
         - { name: if_state_sha256, in: query, schema: { type: string }, description: "Fails with GENERATION_MISMATCH unless the state has this hexadecimal SHA-256, so that no message's effect is overwritten. Needs if_generation." }
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       requestBody:
@@ -892,7 +894,7 @@ components:
     UnknownOutcome:
       description: >-
         The change may take effect, and a repeat could do harm, so check its result first. A request that is safe to repeat gets status 504
-        instead: one with an Idempotency-Key or a change_id, a put, reset or delete with if_generation, a deploy without reset_state, and a
+        instead: one with an Idempotency-Key or a change_id, a put with a condition, a reset or delete with if_generation, a deploy without reset_state, and a
         rollback with version.
       content:
         application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
@@ -964,6 +966,7 @@ components:
       properties:
         key: { type: string }
         generation: { type: integer, format: int64 }
+        etag: { type: [string, "null"], description: "The condition for a put or import that replaces this state. Null until every node runs release 0.3.0." }
         module_version: { type: integer, format: int64 }
         timers: { type: array, items: { $ref: "#/components/schemas/Timer" } }
         state_base64: { type: string, contentEncoding: base64 }
@@ -1220,6 +1223,7 @@ components:
       properties:
         key: { type: string }
         generation: { type: integer, format: int64 }
+        etag: { type: [string, "null"], description: "The condition for a put or import that replaces this state. Null until every node runs release 0.3.0." }
         module_version: { type: integer, format: int64 }
         timers: { type: array, items: { $ref: "#/components/schemas/Timer" } }
         state_base64: { type: string, contentEncoding: base64 }
@@ -1322,5 +1326,7 @@ components:
         applied: { type: integer, format: int64 }
         duplicates: { type: integer, format: int64 }
         rejected_indexes: { type: array, items: { type: integer, format: int64 } }
+        imported_count: { type: integer, format: int64, description: "Of an import that had conflicts." }
+        conflict_lines: { type: array, items: { type: integer, format: int64 }, description: "The lines of an import, from 1, whose etag failed." }
         rejected_codes: { type: array, items: { type: string }, description: "The cause for each of rejected_indexes." }
         unknown_indexes: { type: array, items: { type: integer, format: int64 } }

@@ -60,13 +60,36 @@ class AdministrationApiTest extends HttpTestBase {
     admin.callSuccessfully("PUT", path + "/b", "text");
     admin.callSuccessfully("POST", path, lines);
     assertProblem(
-        admin.call("PUT", path + "/b?if_generation=0", "late"), 409, "GENERATION_MISMATCH");
+        admin.call("PUT", path + "/b?if_etag=absent", "late"), 409, "GENERATION_MISMATCH");
+    assertProblem(admin.call("PUT", path + "/b?if_generation=0", "late"), 400, "INVALID_ARGUMENT");
     assertProblem(
         admin.call("POST", path, lines.replace("AQI=", "AQ==") + "{"), 400, "INVALID_ARGUMENT");
     assertProblem(reader.call("PUT", path + "/b", "other"), 403, "PERMISSION_DENIED");
     assertProblem(reader.call("POST", path, lines), 403, "PERMISSION_DENIED");
     assertThat(getState(admin, "a")).containsExactly(1, 2);
     assertThat(getState(admin, "b")).asString(UTF_8).isEqualTo("text");
+  }
+
+  @Test
+  void importListsItsConflicts() throws Exception {
+    Caller admin = createTenant("conflicts");
+    String path = "/modules/echo/instances";
+    admin.callSuccessfully("PUT", path + "/a", "a");
+    admin.callSuccessfully("PUT", path + "/b", "b");
+    JsonNode second = admin.getJson(path + "/b");
+    String lines = admin.getJson(path + "/a") + "\n" + second;
+    admin.callSuccessfully("PUT", path + "/b?if_etag=" + second.get("etag").asText(), "later");
+
+    var response = admin.call("POST", path, lines, "Idempotency-Key", "import");
+
+    assertProblem(response, 409, "PARTIALLY_APPLIED");
+    assertThat(response.body()).contains("\"imported_count\":1", "\"conflict_lines\":[2]");
+    assertThat(admin.call("POST", path, lines, "Idempotency-Key", "import").statusCode())
+        .isNotIn(200, 204);
+    assertProblem(admin.call("POST", path, lines), 409, "GENERATION_MISMATCH");
+    assertThat(getState(admin, "b")).asString(UTF_8).isEqualTo("later");
+    admin.callSuccessfully("POST", path + "?overwrite=true", lines);
+    assertThat(getState(admin, "b")).asString(UTF_8).isEqualTo("b");
   }
 
   @Test
