@@ -50,6 +50,28 @@ public final class OutputConsumer implements AutoCloseable {
   private record Read(
       int index, long startedAtMillis, CompletableFuture<OutputPage> page, long refusedBytes) {}
 
+  private final class WatchedReader implements OutputWatcher.Reader {
+    @Override
+    public ReadOutputs createRequest(int index) {
+      return OutputConsumer.this.createRequest(index, 0);
+    }
+
+    @Override
+    public CompletableFuture<?> startRead(int index) {
+      return OutputConsumer.this.startRead(index, createRequest(index));
+    }
+
+    @Override
+    public void onIdlePage(int index, OutputPage page) {
+      endRead(index, 0, CompletableFuture.completedFuture(page));
+    }
+
+    @Override
+    public void onFailure(int index, PawlException failure) {
+      endRead(index, 0, CompletableFuture.failedFuture(failure));
+    }
+  }
+
   private final PawlClient client;
   private final Scheduler scheduler;
   private final ConsumerOptions options;
@@ -69,6 +91,10 @@ public final class OutputConsumer implements AutoCloseable {
   private final long[] sequences;
   private final long[] checkedPositions;
   private final long[] endSequences;
+
+  // Indexed alike. An element belongs to the partition's one read, on whichever thread that is.
+  private final boolean[] hasEndedRead;
+  private final long[] reservedBytes;
 
   private final Queue<Read> refusedReads = new ArrayDeque<>();
   private int unfinishedPartitionCount;
@@ -102,17 +128,24 @@ public final class OutputConsumer implements AutoCloseable {
       checkedPositions = cursor.copyCheckedPositions();
       requireCursorSubscription(cursor);
     }
+    unfinishedFirstReads = new CountDownLatch(partitionIndexes.length);
+    hasEndedRead = new boolean[partitionCount];
+    reservedBytes = new long[partitionCount];
     OutputWatcher watcher = options.watcher();
     registration =
-        watcher == null
-                || options.stopsAtEnd()
-                || options.streamId() == PartitionRequest.ALL_STREAMS
+        watcher == null || options.streamId() == PartitionRequest.ALL_STREAMS
             ? null
-            : watcher.register(options.streamId());
-    unfinishedFirstReads = new CountDownLatch(partitionIndexes.length);
-    for (int index : partitionIndexes) {
-      ReadOutputs request = createRequest(index, 0);
-      scheduler.executeAfter(() -> startRead(index, request, 0, /* isFirst= */ true), 0);
+            : watcher.register(
+                options.streamId(),
+                options.budget().getOwnerId(),
+                partitionIndexes,
+                new WatchedReader());
+    if (registration != null) {
+      registration.start();
+    } else {
+      for (int index : partitionIndexes) {
+        scheduleRequest(index, createRequest(index, 0), 0);
+      }
     }
   }
 
@@ -148,10 +181,10 @@ public final class OutputConsumer implements AutoCloseable {
     }
   }
 
-  private void awaitFirstReads() {
+  /** Returns whether all have ended. */
+  private boolean awaitFirstReads() {
     try {
-      boolean unused =
-          unfinishedFirstReads.await(startDeadlineNanos - System.nanoTime(), NANOSECONDS);
+      return unfinishedFirstReads.await(startDeadlineNanos - System.nanoTime(), NANOSECONDS);
     } catch (InterruptedException e) {
       throw Threads.handleInterrupt();
     }
@@ -265,11 +298,8 @@ public final class OutputConsumer implements AutoCloseable {
   private void repeatRefusedReads() {
     while (!refusedReads.isEmpty() && account.tryReserve(refusedReads.element().refusedBytes())) {
       Read refused = refusedReads.remove();
-      startRead(
-          refused.index(),
-          createRequest(refused.index(), 0),
-          refused.refusedBytes(),
-          /* isFirst= */ false);
+      reservedBytes[refused.index()] = refused.refusedBytes();
+      readAtOnce(refused.index(), 0);
     }
   }
 
@@ -300,7 +330,7 @@ public final class OutputConsumer implements AutoCloseable {
   private void consumeRead(Read read, List<Output> outputs) {
     int index = read.index();
     if (read.page().isCompletedExceptionally()) {
-      scheduleRead(index, ReadPacer.MAX_INTERVAL_MILLIS);
+      retryRead(index);
     }
     OutputPage page = findPage(read);
     if (page == null) {
@@ -318,28 +348,40 @@ public final class OutputConsumer implements AutoCloseable {
     } else if (read.refusedBytes() > 0) {
       refusedReads.add(read);
     } else if (page.nextCursor() < page.lastSequence()) {
-      scheduleRead(index, 0);
-    } else if (registration != null && !isProbe(index)) {
-      ReadOutputs request = createRequest(index, 0);
-      registration.readWhenBehind(
-          index, page.nextCursor(), () -> scheduleRequest(index, request, 0));
+      readAtOnce(index, getWaitMillis());
+    } else if (registration != null) {
+      registration.readWhenBehind(index, page.nextCursor());
     } else {
-      scheduleRead(index, pacer.getDelayMillis(read.startedAtMillis()));
+      scheduleRequest(
+          index,
+          createRequest(index, getWaitMillis()),
+          pacer.getDelayMillis(read.startedAtMillis()));
     }
   }
 
-  /** One partition is polled despite a watcher, to notice a revoked token or a removed stream. */
-  private boolean isProbe(int index) {
-    return index == partitionIndexes[options.streamId() % partitionIndexes.length];
+  private int getWaitMillis() {
+    return options.stopsAtEnd() ? 0 : ReadPacer.LONG_POLL_MILLIS;
   }
 
-  private void scheduleRead(int index, long delayMillis) {
-    int waitMillis = options.stopsAtEnd() ? 0 : ReadPacer.LONG_POLL_MILLIS;
-    scheduleRequest(index, createRequest(index, waitMillis), delayMillis);
+  private void readAtOnce(int index, int waitMillis) {
+    if (registration == null) {
+      scheduleRequest(index, createRequest(index, waitMillis), 0);
+    } else {
+      registration.requestRead(index, /* expectsOutputs= */ true);
+    }
   }
 
+  private void retryRead(int index) {
+    if (registration == null) {
+      scheduleRequest(index, createRequest(index, getWaitMillis()), ReadPacer.MAX_INTERVAL_MILLIS);
+    } else {
+      registration.requestRead(index, /* expectsOutputs= */ false);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
   private void scheduleRequest(int index, ReadOutputs request, long delayMillis) {
-    scheduler.executeAfter(() -> startRead(index, request, 0, /* isFirst= */ false), delayMillis);
+    scheduler.executeAfter(() -> startRead(index, request), delayMillis);
   }
 
   private ReadOutputs createRequest(int index, int waitMillis) {
@@ -363,40 +405,50 @@ public final class OutputConsumer implements AutoCloseable {
         || committer.bindSubscription(page.subscriptionId()) == page.subscriptionId();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void startRead(int index, ReadOutputs request, long reservedBytes, boolean isFirst) {
+  private CompletableFuture<?> startRead(int index, ReadOutputs request) {
     if (isClosed) {
-      return;
+      return CompletableFuture.completedFuture(request);
     }
     long startedAtMillis = Threads.getMonotonicMillis();
     CompletableFuture<OutputPage> page =
         options.stopsAtEnd()
             ? client.call(index + 1, request)
             : client.call(index + 1, request, ReadPacer.LONG_POLL_TIMEOUT);
-    activeReadsByIndex.put(index, page);
-    page.whenComplete(
+    // The watcher counts a read until its answer, which a cancellation would not prevent.
+    if (registration == null) {
+      activeReadsByIndex.put(index, page);
+    }
+    return page.whenComplete(
         (value, error) -> {
           activeReadsByIndex.remove(index);
-          if (value != null && tryBindSubscription(value)) {
-            finishedReads.add(admitPage(index, startedAtMillis, value, reservedBytes));
-          } else if (!page.isCancelled()) {
-            account.release(reservedBytes);
-            finishedReads.add(
-                new Read(
-                    index,
-                    startedAtMillis,
-                    value == null
-                        ? page
-                        : CompletableFuture.failedFuture(
-                            new PawlException(
-                                ErrorCode.NOT_FOUND,
-                                "subscription " + options.subscription() + " was deleted")),
-                    0));
-          }
-          if (isFirst) {
-            unfinishedFirstReads.countDown();
+          if (!page.isCancelled()) {
+            endRead(index, startedAtMillis, page);
           }
         });
+  }
+
+  /** {@code page} is complete. */
+  private void endRead(int index, long startedAtMillis, CompletableFuture<OutputPage> page) {
+    boolean isFirst = !hasEndedRead[index];
+    hasEndedRead[index] = true;
+    long reservation = reservedBytes[index];
+    reservedBytes[index] = 0;
+    if (!page.isCompletedExceptionally() && tryBindSubscription(page.join())) {
+      finishedReads.add(admitPage(index, startedAtMillis, page.join(), reservation));
+    } else {
+      account.release(reservation);
+      CompletableFuture<OutputPage> failure =
+          page.isCompletedExceptionally()
+              ? page
+              : CompletableFuture.failedFuture(
+                  new PawlException(
+                      ErrorCode.NOT_FOUND,
+                      "subscription " + options.subscription() + " was deleted"));
+      finishedReads.add(new Read(index, startedAtMillis, failure, 0));
+    }
+    if (isFirst) {
+      unfinishedFirstReads.countDown();
+    }
   }
 
   /** Replaces a page that the budget refuses with an empty one that keeps the cursor. */

@@ -1,115 +1,127 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.PartitionRequest;
-import dev.pawl.protocol.PartitionRequest.OutputActivity;
-import dev.pawl.protocol.PartitionRequest.WatchOutputs;
+import dev.pawl.protocol.PartitionRequest.OutputPage;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PawlException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * Holds one long poll in each partition on behalf of any number of consumers of single streams,
- * which then read only the partitions that have new outputs for them. It needs a cluster-wide
- * token, and sends nothing while it has no consumer. Thread-safe.
+ * Makes the calls of any number of consumers of single streams, so that an idle consumer needs none
+ * of its own, and all together have a bounded number in progress. It needs a cluster-wide token,
+ * and sends nothing while it has no consumer. Thread-safe.
  */
 public final class OutputWatcher {
+  /**
+   * A consumer, which has at most one read per partition. Each method takes the partition's index.
+   * None may block.
+   */
+  interface Reader {
+    ReadOutputs createRequest(int index);
+
+    /** Sends the read with the consumer's own token. The result completes when that has ended. */
+    CompletableFuture<?> startRead(int index);
+
+    /** Ends a read that was not sent, because it would find no output. */
+    void onIdlePage(int index, OutputPage page);
+
+    /** Ends a read that was not sent, because the partition does not answer. */
+    void onFailure(int index, PawlException failure);
+  }
+
   /** One consumer's interest in a stream. It must exist before that consumer's first read. */
   final class Registration {
-    private final int streamId;
+    final int streamId;
+    final int ownerId;
+    final Reader reader;
 
     // Indexed by partition - 1, and guarded by the watcher's monitor.
-    private final long[] announcedSequences = new long[isWatching.length];
-    private final long[] waitingCursors = new long[isWatching.length];
-    private final @Nullable Runnable[] waitingReads = new Runnable[isWatching.length];
+    final long[] announcedSequences = new long[partitions.size()];
+    final long[] waitingCursors = new long[partitions.size()];
+    final boolean[] isWaiting = new boolean[partitions.size()];
 
-    private Registration(int streamId) {
+    private final int[] indexes;
+    private boolean isCancelled;
+
+    private Registration(int streamId, int ownerId, int[] indexes, Reader reader) {
       this.streamId = streamId;
+      this.ownerId = ownerId;
+      this.indexes = indexes;
+      this.reader = reader;
     }
 
-    /** Runs {@code read}, which must not block, once an output may follow {@code cursor}. */
-    void readWhenBehind(int index, long cursor, Runnable read) {
+    /** Queues all first reads. One is sent in any case, so that it checks the consumer's token. */
+    void start() {
       synchronized (OutputWatcher.this) {
-        waitingCursors[index] = cursor;
-        waitingReads[index] = read;
-        announce(index, 0);
+        for (int index : indexes) {
+          partitions.get(index).startWatch();
+          requestRead(index, /* expectsOutputs= */ index == getProbeIndex());
+        }
+      }
+    }
+
+    void requestRead(int index, boolean expectsOutputs) {
+      synchronized (OutputWatcher.this) {
+        if (!isCancelled) {
+          partitions.get(index).requestRead(this, expectsOutputs);
+        }
+      }
+    }
+
+    /** Queues a read once an output may follow {@code cursor}. */
+    void readWhenBehind(int index, long cursor) {
+      synchronized (OutputWatcher.this) {
+        if (!isCancelled) {
+          waitingCursors[index] = cursor;
+          isWaiting[index] = true;
+          partitions.get(index).readIfBehind(this);
+        }
       }
     }
 
     void cancel() {
       synchronized (OutputWatcher.this) {
+        isCancelled = true;
         registrationsByStreamId.computeIfPresent(
             streamId, (id, others) -> others.remove(this) && others.isEmpty() ? null : others);
+        for (int index : indexes) {
+          partitions.get(index).remove(this);
+        }
       }
     }
 
-    private void announce(int index, long sequence) {
-      announcedSequences[index] = Math.max(announcedSequences[index], sequence);
-      Runnable read = waitingReads[index];
-      if (read != null && announcedSequences[index] > waitingCursors[index]) {
-        waitingReads[index] = null;
-        read.run();
-      }
+    /** Returns the partition in which a removal of the stream or subscription is noticed. */
+    private int getProbeIndex() {
+      return indexes[streamId % indexes.length];
     }
   }
 
-  private final PawlClient client;
-  private final Scheduler scheduler;
-  private final ReadPacer pacer;
-  private final boolean[] isWatching;
+  private final List<PartitionWatch> partitions;
   private final Map<Integer, Set<Registration>> registrationsByStreamId = new HashMap<>();
 
   OutputWatcher(PawlClient client, Scheduler scheduler) {
-    this.client = client;
-    this.scheduler = scheduler;
-    isWatching = new boolean[client.getRouting().partitioner().partitionCount()];
-    pacer = new ReadPacer(isWatching.length);
+    int partitionCount = client.getRouting().partitioner().partitionCount();
+    partitions =
+        IntStream.range(0, partitionCount)
+            .mapToObj(
+                index ->
+                    new PartitionWatch(
+                        this, registrationsByStreamId, client, scheduler, index, partitionCount))
+            .toList();
   }
 
-  synchronized Registration register(int streamId) {
-    Registration registration = new Registration(streamId);
+  /** {@code indexes} are the partitions that {@code reader} reads. */
+  synchronized Registration register(int streamId, int ownerId, int[] indexes, Reader reader) {
+    Registration registration = new Registration(streamId, ownerId, indexes, reader);
     registrationsByStreamId.computeIfAbsent(streamId, id -> new HashSet<>()).add(registration);
-    for (int index = 0; index < isWatching.length; index++) {
-      if (!isWatching[index]) {
-        scheduleWatch(index, PartitionRequest.STORED_CURSOR, 0);
-      }
+    if (indexes.length > 0) {
+      partitions.get(registration.getProbeIndex()).addProbe(registration);
     }
     return registration;
-  }
-
-  private synchronized void scheduleWatch(int index, long cursor, long delayMillis) {
-    isWatching[index] = !registrationsByStreamId.isEmpty();
-    if (isWatching[index]) {
-      scheduler.executeAfter(() -> startWatch(index, cursor), delayMillis);
-    }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void startWatch(int index, long cursor) {
-    long startMillis = Threads.getMonotonicMillis();
-    client
-        .call(
-            index + 1,
-            new WatchOutputs(cursor, ReadPacer.LONG_POLL_MILLIS),
-            ReadPacer.LONG_POLL_TIMEOUT)
-        .whenComplete(
-            (activity, error) -> {
-              if (activity == null) {
-                scheduleWatch(index, PartitionRequest.STORED_CURSOR, ReadPacer.MAX_INTERVAL_MILLIS);
-              } else {
-                announceActivity(index, activity);
-                scheduleWatch(index, activity.nextCursor(), pacer.getDelayMillis(startMillis));
-              }
-            });
-  }
-
-  private synchronized void announceActivity(int index, OutputActivity activity) {
-    for (int streamId :
-        activity.coversAllStreams() ? registrationsByStreamId.keySet() : activity.streamIds()) {
-      for (Registration registration : registrationsByStreamId.getOrDefault(streamId, Set.of())) {
-        registration.announce(index, activity.nextCursor());
-      }
-    }
   }
 }

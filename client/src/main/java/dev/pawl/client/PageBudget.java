@@ -12,4 +12,9 @@ public interface PageBudget {
   boolean tryAcquire(long heldBytes, long pageBytes);
 
   default void release(long sizeBytes) {}
+
+  /** Consumers of one owner share its turns among the reads of an {@link OutputWatcher}. */
+  default int getOwnerId() {
+    return 0;
+  }
 }

@@ -24,11 +24,14 @@ import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
+import dev.pawl.protocol.PartitionRequest.IdleRead;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.OutputActivity;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.SourceEpoch;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -114,6 +117,9 @@ final class FakeCluster implements AutoCloseable {
 
   /** Every open of a source reports these. They filter no message. */
   volatile List<SourceFilter> restoredFilters = List.of();
+
+  /** Release 0.2.0 ignores {@link WatchOutputs#checkedReads}. */
+  volatile boolean checksReads = true;
 
   volatile boolean areRefusalsFinal;
   volatile double faultProbability;
@@ -414,11 +420,29 @@ final class FakeCluster implements AutoCloseable {
       return new SourceEpoch(elapsedMillis);
     } else if (request instanceof ReadOutputs read) {
       return readOutputs(group, read);
+    } else if (request instanceof WatchOutputs watch) {
+      return watchOutputs(group, watch);
     } else if (request instanceof CommitCursor commit) {
       committedCursors[group] = commit.cursor();
       return new Done();
     }
     return script.apply(request);
+  }
+
+  private OutputActivity watchOutputs(int partition, WatchOutputs watch) {
+    int lastSequence = outputsByPartition.get(partition).size();
+    if (watch.cursor() != PartitionRequest.STORED_CURSOR) {
+      return new OutputActivity(
+          watch.cursor() < lastSequence ? List.of(1) : List.of(), false, lastSequence);
+    }
+    List<IdleRead> idleReads = new ArrayList<>();
+    for (int index = 0; checksReads && index < watch.checkedReads().size(); index++) {
+      OutputPage page = readOutputs(partition, watch.checkedReads().get(index));
+      if (page.outputs().isEmpty()) {
+        idleReads.add(new IdleRead(index, page.startCursor(), 0, page.subscriptionId()));
+      }
+    }
+    return new OutputActivity(List.of(), true, lastSequence, idleReads);
   }
 
   private OutputPage readOutputs(int partition, ReadOutputs read) {

@@ -476,12 +476,37 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /**
    * Waits up to {@code waitMillis} for an output after {@code cursor}, and tells which streams have
    * one. With {@link #STORED_CURSOR}, it returns the cursor of the newest output at once.
+   *
+   * @param checkedReads with {@link #STORED_CURSOR}, reads of single streams to answer if they
+   *     would find no output, so that idle readers share one call
    */
   @Operation(roles = READ, isClusterWide = true, effect = NONE)
-  record WatchOutputs(long cursor, int waitMillis) implements PartitionRequest<OutputActivity> {}
+  record WatchOutputs(long cursor, int waitMillis, List<ReadOutputs> checkedReads)
+      implements PartitionRequest<OutputActivity> {
+    public static final int MAX_CHECKED_READS = 256;
 
-  /** With {@code coversAllStreams}, any stream may have outputs up to {@code nextCursor}. */
-  record OutputActivity(List<Integer> streamIds, boolean coversAllStreams, long nextCursor) {}
+    public WatchOutputs(long cursor, int waitMillis) {
+      this(cursor, waitMillis, List.of());
+    }
+  }
+
+  /**
+   * With {@code coversAllStreams}, any stream may have outputs up to {@code nextCursor}.
+   *
+   * @param idleReads ascending. A checked read that is absent must be sent by itself.
+   */
+  record OutputActivity(
+      List<Integer> streamIds,
+      boolean coversAllStreams,
+      long nextCursor,
+      List<IdleRead> idleReads) {
+    public OutputActivity(List<Integer> streamIds, boolean coversAllStreams, long nextCursor) {
+      this(streamIds, coversAllStreams, nextCursor, List.of());
+    }
+  }
+
+  /** The fields of the empty {@link OutputPage} of the checked read with this index. */
+  record IdleRead(int index, long startCursor, long checkedPosition, int subscriptionId) {}
 
   /**
    * Measures a page of the outputs that a subscription has not committed.

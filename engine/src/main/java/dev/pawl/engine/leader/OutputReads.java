@@ -11,6 +11,7 @@ import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.IdleRead;
 import dev.pawl.protocol.PartitionRequest.OutputActivity;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
@@ -74,7 +75,12 @@ final class OutputReads {
   void watchOutputs(Call call, WatchOutputs request) {
     long cursor = request.cursor();
     if (cursor == PartitionRequest.STORED_CURSOR) {
-      call.replyAfterConfirmation(new OutputActivity(List.of(), true, retained.getLastSequence()));
+      call.replyAfterConfirmation(
+          new OutputActivity(
+              List.of(),
+              true,
+              retained.getLastSequence(),
+              findIdleReads(call, request.checkedReads())));
       return;
     }
     subscriptions.checkCursor(cursor);
@@ -83,6 +89,29 @@ final class OutputReads {
     } else {
       addPoll(PartitionRequest.ALL_STREAMS, request.waitMillis(), () -> answerWatch(call, cursor));
     }
+  }
+
+  private List<IdleRead> findIdleReads(Call call, List<ReadOutputs> reads) {
+    List<IdleRead> idleReads = new ArrayList<>();
+    for (int index = 0; index < Math.min(reads.size(), WatchOutputs.MAX_CHECKED_READS); index++) {
+      ReadOutputs read = reads.get(index);
+      try {
+        leader.loop().directory().authorize(read.streamId(), call.getPrincipal());
+        int subscriptionId = resolveSubscriptionId(read);
+        long cursor = resolveCursor(read);
+        if (!retained.mayHaveOutputsAfter(read.streamId(), cursor)) {
+          idleReads.add(
+              new IdleRead(index, cursor, getCheckedPosition(read, cursor), subscriptionId));
+        }
+      } catch (PawlException _) {
+        // The read gets this error when it is sent by itself.
+      }
+    }
+    return idleReads;
+  }
+
+  private long getCheckedPosition(ReadOutputs request, long startCursor) {
+    return startCursor < getLastTrimmedSequence(request.streamId()) ? state.getPosition() : 0;
   }
 
   private void answerWatch(Call call, long cursor) {
@@ -199,8 +228,7 @@ final class OutputReads {
                 : call::replyAfterCommit;
     call.reserveReply(page.getSizeBytes());
     long lastSequence = isWithheld ? page.throughSequence() : retained.getLastSequence();
-    long checkedPosition =
-        startCursor < getLastTrimmedSequence(request.streamId()) ? state.getPosition() : 0;
+    long checkedPosition = getCheckedPosition(request, startCursor);
     Definitions definitions = leader.loop().directory().getDefinitions();
     ErasureFilter filter = state.getErasures().getFilter();
     retained.readOutputs(

@@ -9,9 +9,12 @@ import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PageBudget;
 import dev.pawl.client.Shard;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.Principal;
 import dev.pawl.server.config.Pools;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,6 +46,11 @@ final class OutputEndpoints {
     public void release(long sizeBytes) {
       pool.release(tenantId, COPY_COUNT * sizeBytes);
     }
+
+    @Override
+    public int getOwnerId() {
+      return tenantId;
+    }
   }
 
   private final Pools pools;
@@ -56,6 +64,7 @@ final class OutputEndpoints {
     String lastEventId = exchange.findHeader("Last-Event-ID");
     String shard = exchange.findQueryParameter("shard");
     int tenantId = exchange.getPrincipal().tenantId();
+    exchange.getPrincipal().require(Principal.Role.READ, tenantId);
     ConsumerOptions options =
         ConsumerOptions.of(streamId)
             .withSubscription(exchange.findQueryParameter("subscription"))
@@ -71,7 +80,9 @@ final class OutputEndpoints {
       consumer.checkStart();
       long keepaliveAtNanos = System.nanoTime();
       while (!consumer.isAtEnd() && exchange.isConnected()) {
-        if (System.nanoTime() - keepaliveAtNanos >= 0) {
+        if (client.isRevoked()) {
+          throw new PawlException(ErrorCode.UNAUTHENTICATED, "the token was revoked");
+        } else if (System.nanoTime() - keepaliveAtNanos >= 0) {
           exchange.writeEvents(": keepalive\n\n");
           keepaliveAtNanos = System.nanoTime() + KEEPALIVE_INTERVAL_NANOS;
         }
