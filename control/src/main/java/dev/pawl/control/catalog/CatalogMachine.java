@@ -1,11 +1,13 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.control.catalog.CatalogFormat.Entry;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +36,13 @@ public final class CatalogMachine implements StateMachine {
 
   private record Proposal(long index, Catalog catalog, List<Mutation> mutations) {}
 
+  private record Stored(Catalog catalog, List<Entry> decisions) {}
+
   private final Replica replica;
   private final Listener listener;
   private final Queue<Proposal> uncommitted = new ArrayDeque<>();
   private final Map<String, Mutation> unflushedByKey = new LinkedHashMap<>();
+  private final Decisions decisions = new Decisions();
   private Catalog catalog = Catalog.EMPTY;
   private boolean isLoaded;
   private @Nullable CatalogWriter writer;
@@ -45,7 +50,7 @@ public final class CatalogMachine implements StateMachine {
   public CatalogMachine(Replica replica, Listener listener) {
     this.replica = replica;
     this.listener = listener;
-    replica.getStore().read(CatalogMachine::readCatalog, this::onLoaded);
+    replica.getStore().read(CatalogMachine::readStored, this::onLoaded);
   }
 
   public boolean hasUncommittedProposals() {
@@ -68,9 +73,10 @@ public final class CatalogMachine implements StateMachine {
   @Override
   public boolean apply(long index, byte[] payload) {
     onCommitIndex(index);
-    List<Mutation> mutations = CatalogFormat.decodeEntry(payload);
-    advance(catalog.apply(mutations), mutations);
-    listener.onCommitted(catalog, mutations);
+    List<Mutation> mutations = applyEntry(CatalogFormat.decodeEntry(payload));
+    if (!mutations.isEmpty()) {
+      listener.onCommitted(catalog, mutations);
+    }
     return true;
   }
 
@@ -104,6 +110,7 @@ public final class CatalogMachine implements StateMachine {
       }
     }
     unflushedByKey.clear();
+    decisions.collectChanges(batch);
   }
 
   @Override
@@ -117,22 +124,42 @@ public final class CatalogMachine implements StateMachine {
     onLeadershipLost();
   }
 
+  /** Returns the catalog without the {@link Decisions}. */
   Catalog getCatalog() {
     return catalog;
   }
 
-  void propose(Transaction transaction) {
-    List<Mutation> mutations = transaction.finish();
+  int getDecisionCount() {
+    return decisions.getCount();
+  }
+
+  void propose(Entry entry) {
+    List<Mutation> mutations = applyEntry(entry);
+    long index = replica.propose(CatalogFormat.encodeEntry(entry));
     if (!mutations.isEmpty()) {
-      advance(transaction.getCatalog(), mutations);
-      byte[] entry = CatalogFormat.encodeEntry(mutations);
-      long index =
-          transaction.isDestructive() ? replica.proposeDestructive(entry) : replica.propose(entry);
       uncommitted.add(new Proposal(index, catalog, mutations));
     }
   }
 
-  private void advance(Catalog next, List<Mutation> mutations) {
+  /** Returns the mutations by which {@code entry} changes the catalog. */
+  private List<Mutation> applyEntry(Entry entry) {
+    replica.requestFlush();
+    return switch (entry.kind()) {
+      case TRANSACTION -> applyMutations(entry.mutations());
+      case EFFECT -> applyMutations(decisions.removeFirst());
+      case DECISION -> {
+        decisions.add(entry.mutations());
+        yield List.of();
+      }
+      case CANCELLATION -> {
+        decisions.cancelAll();
+        yield List.of();
+      }
+    };
+  }
+
+  private List<Mutation> applyMutations(List<Mutation> mutations) {
+    Catalog next = catalog.apply(mutations);
     boolean isEpochStart =
         EpochStart.getEpochOfVersion(next.getVersion())
             > EpochStart.getEpochOfVersion(catalog.getVersion());
@@ -143,22 +170,32 @@ public final class CatalogMachine implements StateMachine {
     }
     catalog = next;
     mutations.forEach(mutation -> unflushedByKey.put(mutation.row().getKey(), mutation));
-    replica.requestFlush();
+    return mutations;
   }
 
-  private void onLoaded(Catalog stored) {
-    catalog = stored;
+  private void onLoaded(Stored stored) {
+    catalog = stored.catalog();
+    stored.decisions().forEach(decision -> decisions.add(decision.mutations()));
     isLoaded = true;
-    listener.onCommitted(stored, List.of());
+    listener.onCommitted(catalog, List.of());
   }
 
-  private static Catalog readCatalog(StoreReader.View view) {
+  private static Stored readStored(StoreReader.View view) {
+    List<Entry> decisions = new ArrayList<>();
     Catalog result = Catalog.EMPTY;
     List<KeyValue> rows = view.scan(CatalogFormat.KEY_RANGE, SCAN_BYTES);
     while (!rows.isEmpty()) {
-      result = result.apply(rows.stream().map(CatalogFormat::decodeRow).toList());
+      List<Mutation> mutations = new ArrayList<>();
+      for (KeyValue row : rows) {
+        if (CatalogFormat.isDecision(row)) {
+          decisions.add(CatalogFormat.decodeEntry(row.value()));
+        } else {
+          mutations.add(CatalogFormat.decodeRow(row));
+        }
+      }
+      result = result.apply(mutations);
       rows = view.scan(CatalogFormat.KEY_RANGE.startAfter(rows.getLast().key()), SCAN_BYTES);
     }
-    return result;
+    return new Stored(result, decisions);
   }
 }

@@ -1,5 +1,7 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.control.catalog.CatalogFormat.Entry;
+import dev.pawl.control.catalog.CatalogFormat.Kind;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.protocol.ErrorCode;
@@ -30,7 +32,7 @@ public final class CatalogPages {
 
   /** Returns {@code partial} with the rows of {@code page}. */
   public static Catalog applyPage(Catalog partial, CatalogPage page) {
-    return partial.apply(CatalogFormat.decodeEntry(page.rows()));
+    return partial.apply(CatalogFormat.decodeEntry(page.rows()).mutations());
   }
 
   public CatalogPage readPage(int offset) {
@@ -57,6 +59,7 @@ public final class CatalogPages {
   }
 
   private CatalogPage createPage(List<Mutation> mutations, int nextOffset) {
-    return new CatalogPage(catalog.getVersion(), CatalogFormat.encodeEntry(mutations), nextOffset);
+    byte[] encoded = CatalogFormat.encodeEntry(new Entry(mutations, Kind.TRANSACTION));
+    return new CatalogPage(catalog.getVersion(), encoded, nextOffset);
   }
 }

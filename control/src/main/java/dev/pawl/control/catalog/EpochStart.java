@@ -1,5 +1,6 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.control.catalog.CatalogFormat.Kind;
 import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.replication.HistoryEpochs;
 import org.slf4j.Logger;
@@ -10,6 +11,7 @@ import org.slf4j.LoggerFactory;
  * that nodes, partitions and clients have already seen may be lost, so it supersedes them all:
  *
  * <ul>
+ *   <li>After an accepted loss, the {@link Decisions} that have no effect are canceled.
  *   <li>The version and the revision skip to a range that belongs to the epoch. So every node
  *       adopts this catalog, and no partition waits for a revision that it has logged.
  *   <li>Ids skip to a floor. Partitions then treat the objects of lost transactions as removed.
@@ -68,11 +70,20 @@ public final class EpochStart {
    * Proposes a leader's first transaction, which starts its epoch or else only a term of it.
    *
    * @param copy the newest committed catalog of a running node
-   * @param idFloor that of the last override that reached this node, which may be an earlier one
+   * @param overrideEpoch that of the last override that reached this node, which may be an earlier
+   *     one
+   * @param idFloor that of the same override
    * @param acceptedLossEpoch that of the last one that accepted a loss
    */
   public static void write(
-      CatalogWriter writer, Catalog copy, int idFloor, long acceptedLossEpoch) {
+      CatalogWriter writer, Catalog copy, long overrideEpoch, int idFloor, long acceptedLossEpoch) {
+    CountersRow surviving = writer.getCatalog().getCounters();
+    boolean isLossAccepted =
+        acceptedLossEpoch > getEpochOfVersion(surviving.version())
+            || copy.getCounters().lossIdFloor() > surviving.lossIdFloor();
+    // A node that the override has not reached cannot tell whether it accepted a loss.
+    writer.settleEarlierDecisions(
+        isDue(writer) && (isLossAccepted || overrideEpoch < writer.getHistoryEpoch()));
     Catalog logged = writer.getCatalog();
     CountersRow counters = logged.getCounters();
     if (!isDue(writer)) {
@@ -82,9 +93,6 @@ public final class EpochStart {
       return;
     }
     long epoch = writer.getHistoryEpoch();
-    boolean isLossAccepted =
-        acceptedLossEpoch > getEpochOfVersion(counters.version())
-            || copy.getCounters().lossIdFloor() > counters.lossIdFloor();
     int highestId = Math.max(counters.getHighestId(), copy.getCounters().getHighestId());
     int fallbackFloor = (int) Math.min(Math.max(epoch, highestId) + ID_GAP / 2, MAX_ID_FLOOR);
     boolean isCopyNewer = CopyAdoption.supersedes(copy, logged);
@@ -97,7 +105,8 @@ public final class EpochStart {
     for (Assignment assignment : transaction.getCatalog().getAssignments()) {
       transaction.put(assignment.reissue(transaction.getVersion(), isLossAccepted));
     }
-    writer.propose(transaction);
+    // What it deletes, a committed copy has deleted before.
+    writer.propose(transaction, Kind.TRANSACTION);
   }
 
   private static Transaction adoptCopy(CatalogWriter writer, Catalog copy) {

@@ -72,7 +72,12 @@ public final class EpochStarter {
   private void writeFirstTransaction(CatalogWriter writer, Runnable onStarted) {
     if (writer.isOpen()) {
       Catalog copy = catalogCopy.getCatalog();
-      EpochStart.write(writer, copy, overrides.getIdFloor(), overrides.getAcceptedLossEpoch());
+      EpochStart.write(
+          writer,
+          copy,
+          overrides.getHistoryEpoch(),
+          overrides.getIdFloor(),
+          overrides.getAcceptedLossEpoch());
       onStarted.run();
     }
   }

@@ -53,6 +53,7 @@ import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
@@ -153,8 +154,10 @@ public final class CatalogService {
     Failure refusal = limiter.tryCharge(principal, attempt.request().getCost());
     if (refusal != null) {
       attempt.responder().fail(refusal);
-    } else if (isRemoval(attempt.request())) {
-      // An isolated leader must not log a removal, which an accepted loss could later commit.
+    } else if (!writer.getCatalog().isEnabled(ClusterFeature.INCARNATIONS)
+        && isRemoval(attempt.request())) {
+      // It takes one entry, which an accepted loss would commit if an isolated leader had logged
+      // it.
       writer.answerAfterConfirmation(attempt.responder(), () -> dispatchChange(attempt));
     } else {
       dispatchChange(attempt);

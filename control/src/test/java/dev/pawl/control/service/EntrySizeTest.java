@@ -45,7 +45,7 @@ class EntrySizeTest implements CatalogMachine.Listener {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "getStore" -> store;
-                  case "propose", "proposeDestructive" -> recordEntry((byte[]) arguments[0]);
+                  case "propose" -> recordEntry((byte[]) arguments[0]);
                   default -> null;
                 });
     new CatalogMachine(replica, this).onLeadershipGained();

@@ -32,7 +32,9 @@ import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.testing.ExpectedFailure;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
@@ -563,31 +565,59 @@ class DataLossTest {
     checkStreamSurvivesLoss(survivorId, isDeposed);
   }
 
-  @Test
-  void deposedCatalogLeaderDropsItsUncommittedRemoval() {
-    checkStreamSurvivesLoss(isolateLeaderAfterItLogsARemoval(), true);
+  /** The leader's frames stop reaching its peers at each step of the removal in turn. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void acceptedLossAppliesNoRemovalThatTheLostSuccessorDidNotApply(
+      boolean isDeposed, boolean survivorIsFollower) {
+    Set<Boolean> successorOutcomes = new HashSet<>();
+    for (long delayNanos = 0; delayNanos <= 4_000_000; delayNanos += 250_000) {
+      createCluster(survivorIsFollower ? 5 : 3, 1);
+      deploy("kept");
+      cluster.events.runFor(1_000);
+      int leaderId = cluster.getCatalogLeaderId();
+      List<Integer> minorityIds =
+          survivorIsFollower ? List.of(leaderId, leaderId % 5 + 1) : List.of(leaderId);
+      List<Integer> majorityIds =
+          getReplicaIds(0).stream().filter(id -> !minorityIds.contains(id)).toList();
+      ChangeId changeId = cluster.beginChange();
+      cluster.events.schedule(delayNanos, () -> cluster.isolate(minorityIds));
+      var _ =
+          cluster.submitChange(leaderId, Principal.OPERATOR, new RemoveTenant("acme"), changeId);
+      cluster.events.runFor(isDeposed ? 3_000 : 100);
+      int survivorId = minorityIds.getLast();
+      cluster.kill(survivorId);
+      if (survivorIsFollower) {
+        cluster.wipe(leaderId);
+      }
+      cluster.heal();
+      boolean isKept = !cluster.callCatalog(new ListStreams(null)).streams().isEmpty();
+      successorOutcomes.add(isKept);
+
+      wipeAndStart(majorityIds, minorityIds.stream().mapToInt(id -> id).toArray());
+      runPrintedCommand(survivorId);
+
+      if (isKept) {
+        assertThat(cluster.callCatalog(new ListStreams(null)).streams())
+            .as("streams after the loss, with a delay of %d ns", delayNanos)
+            .hasSize(1);
+      }
+    }
+    assertThat(successorOutcomes).containsExactlyInAnyOrder(false, true);
   }
 
   @Test
-  @ExpectedFailure(value = "loss6/02", message = "streams after the loss")
-  void crashedCatalogLeaderDropsItsUncommittedRemoval() {
-    checkStreamSurvivesLoss(isolateLeaderAfterItLogsARemoval(), false);
-  }
-
-  /** Returns the leader's id. Its followers confirm it, and then receive nothing more from it. */
-  private int isolateLeaderAfterItLogsARemoval() {
+  void removalThatWasAnsweredSurvivesTheCrashOfItsLeaderAndALoss() {
     createCluster(3, 1);
-    deploy("kept");
-    cluster.events.runFor(1_000);
-    int leaderId = cluster.getCatalogLeaderId();
-    ChangeId changeId = cluster.beginChange();
-    var _ = cluster.submitChange(leaderId, Principal.OPERATOR, new RemoveTenant("acme"), changeId);
-    Stream.of(1, 2, 3)
-        .filter(id -> id != leaderId)
-        .forEach(id -> cluster.events.schedule(300_000, () -> cluster.cutDirection(leaderId, id)));
-    // A successor's entries must not reach it, since they would overwrite the removal.
-    cluster.events.schedule(50_000_000, () -> cluster.isolate(List.of(leaderId)));
-    return leaderId;
+    deploy("removed");
+    int survivorId = cluster.getCatalogLeaderId();
+    cluster.callCatalog(new RemoveTenant("acme"));
+    cluster.kill(survivorId);
+
+    wipeAndStart(Stream.of(1, 2, 3).filter(id -> id != survivorId).toList(), survivorId);
+    runPrintedCommand(survivorId);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).isEmpty();
   }
 
   private void checkStreamSurvivesLoss(int survivorId, boolean isDeposed) {
@@ -790,7 +820,6 @@ class DataLossTest {
   }
 
   @Test
-  @ExpectedFailure(value = "C6", message = "binary of the confirmed version number")
   void unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber() {
     // A deploy first commits a hold of its stream, so only some delays leave it on the leader
     // alone.
