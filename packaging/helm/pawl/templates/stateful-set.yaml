@@ -59,8 +59,12 @@ spec:
             timeoutSeconds: 5
           volumeMounts:
             - { name: data, mountPath: /var/lib/pawl }
+            - { name: runtime, mountPath: /dev/shm }
             - { name: config, mountPath: /etc/pawl, subPathExpr: $(POD_NAME), readOnly: true }
       volumes:
+        # Keeps the restart marker when the container restarts.
+        - name: runtime
+          emptyDir: { medium: Memory, sizeLimit: 1Mi }
         - name: config
           projected:
             defaultMode: 0440

@@ -36,6 +36,7 @@ import dev.pawl.server.transport.TransportConfig;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.local.MarkerFile;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -107,6 +108,8 @@ public final class NodeServer implements AutoCloseable {
               config.dataDirectory(),
               createStorageConfig(config),
               clock,
+              MarkerFile.open(
+                  config.runtimeDirectory(), config.dataDirectory(), config.address().toString()),
               IdentityStore::checkCatalogCluster,
               onFatalError);
     } catch (IOException e) {

@@ -24,8 +24,8 @@ public interface GroupLog {
   byte[] getHardState();
 
   /**
-   * Returns whether damage may have undone synced writes of this log. That is durable, and lasts
-   * until the next {@link #saveHardState}, which must record it.
+   * Returns whether damage or an older copy of the disk may have undone synced writes of this log.
+   * That is durable, and lasts until the next {@link #saveHardState}, which must record it.
    */
   boolean hasLostCommits();
 

@@ -108,6 +108,17 @@ final class LoopStorage implements Storage {
     store.deleteQuarantinedRuns(groupId);
   }
 
+  @Override
+  public long getContinuityId() {
+    return node.getRestartMarker().getContinuityId();
+  }
+
+  @Override
+  public void requireSyncForContinuity() {
+    node.getRestartMarker().suspend();
+    wal.sync(node.getRestartMarker()::resume);
+  }
+
   /** The store reports the damage once it has kept the group's rows. */
   private void onLogDamaged(int groupId, DamagedDataException damage) {
     openStore(groupId);

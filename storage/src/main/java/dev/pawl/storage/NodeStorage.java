@@ -4,11 +4,13 @@ import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.ForeignDataException;
 import dev.pawl.storage.disk.IntakeRateLimit;
+import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.disk.Platform;
 import dev.pawl.storage.disk.Quarantine;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.state.StateStore;
+import dev.pawl.storage.wal.RestartMarker;
 import dev.pawl.storage.wal.Wal;
 import dev.pawl.storage.wal.WalMetrics;
 import java.io.Closeable;
@@ -34,6 +36,7 @@ public final class NodeStorage implements Closeable {
   private final IntakeRateLimit intakeRateLimit;
   private final Wal wal;
   private final StateStore store;
+  private final MarkerMemory markerMemory;
   private final Set<Integer> recoveredGroupIds;
 
   /** The directories of damaged data that existed when this storage had opened. */
@@ -46,6 +49,7 @@ public final class NodeStorage implements Closeable {
       Quarantine quarantine,
       StorageConfig config,
       Format1Check format1Check,
+      Platform platform,
       StorageContext context)
       throws IOException {
     this.directory = directory;
@@ -57,7 +61,8 @@ public final class NodeStorage implements Closeable {
     directory.checkFormatVersion();
     boolean isStoreFormat1 = directory.checkOwners();
     directory.checkNotMarkedDamaged();
-    wal = new Wal(directory.getWalPath(), config, context);
+    markerMemory = platform.markerMemory();
+    wal = new Wal(directory.getWalPath(), config, markerMemory, platform.random(), context);
     // The store is migrated before the WAL, so this one was put here later.
     if (isStoreFormat1 && !wal.isFormat1()) {
       throw new ForeignDataException(
@@ -134,7 +139,7 @@ public final class NodeStorage implements Closeable {
       directory.adjustReserve(context.volume());
       directory.createDataIfAbsent(platform.random(), context);
       try {
-        return new NodeStorage(directory, quarantine, sizes, format1Check, context);
+        return new NodeStorage(directory, quarantine, sizes, format1Check, platform, context);
       } catch (DamagedDataException damage) {
         Path target = quarantine.moveDirectory(directory.getDataPath());
         String response =
@@ -143,9 +148,10 @@ public final class NodeStorage implements Closeable {
                 + "; all groups start empty, to be rebuilt from peers";
         context.damageCounter().record(damage, response);
         directory.createDataIfAbsent(platform.random(), context);
-        return new NodeStorage(directory, quarantine, sizes, format1Check, context);
+        return new NodeStorage(directory, quarantine, sizes, format1Check, platform, context);
       }
     } catch (IOException | RuntimeException error) {
+      platform.markerMemory().close();
       directory.close();
       throw error;
     }
@@ -219,7 +225,8 @@ public final class NodeStorage implements Closeable {
       }
       closed = true;
     }
-    try (directory;
+    try (markerMemory;
+        directory;
         store;
         directoryThread) {
       wal.close();
@@ -233,6 +240,10 @@ public final class NodeStorage implements Closeable {
 
   Set<Integer> getRecoveredGroupIds() {
     return recoveredGroupIds;
+  }
+
+  RestartMarker getRestartMarker() {
+    return wal.getRestartMarker();
   }
 
   IntakeRateLimit getIntakeRateLimit() {

@@ -78,4 +78,16 @@ public interface Storage {
 
   /** Deletes what was kept of a damaged group. Call it once peers have rebuilt the group. */
   void deleteQuarantinedData(int groupId);
+
+  /**
+   * Returns a random id that a restart keeps only if the {@linkplain
+   * dev.pawl.storage.wal.RestartMarker marker} proves that no confirmed log write is lost.
+   */
+  long getContinuityId();
+
+  /**
+   * Makes a restart change the continuity id, unless this loop's log writes so far are durable by
+   * then. Unlike a {@link #sync}, that takes effect at once, even on a hung disk.
+   */
+  void requireSyncForContinuity();
 }

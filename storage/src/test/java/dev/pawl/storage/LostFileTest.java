@@ -261,7 +261,7 @@ class LostFileTest {
   void damageToACommitJustBeforeACrashIsReported() {
     LogEntry entry = node.appendEntries(1, 1, 1, PAYLOAD_BYTES).getFirst();
     node.syncLogs();
-    node.kill();
+    node.restart();
 
     node.flipBit("data/wal", entry.payload());
 

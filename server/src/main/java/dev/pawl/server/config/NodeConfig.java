@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where clients and peers reach the node
  * @param httpAddress where the HTTP API listens, or null for no HTTP API
+ * @param runtimeDirectory the tmpfs for the restart marker, or null for the default
  * @param peers the addresses that the node uses until it has a catalog
  * @param clusterSecrets the one that the node presents, and then any other that it accepts; the
  *     same holds for {@code operatorTokens}
@@ -28,6 +29,7 @@ public record NodeConfig(
     @Nullable Address httpAddress,
     String zone,
     Path dataDirectory,
+    @Nullable Path runtimeDirectory,
     Map<Integer, Address> peers,
     List<String> clusterSecrets,
     List<String> operatorTokens,
@@ -56,6 +58,7 @@ public record NodeConfig(
             settings.find("http-address", Address::parse).orElse(null),
             settings.find("zone", text -> text).orElse(""),
             settings.require("data-directory", settings::resolvePath),
+            settings.find("runtime-directory", settings::resolvePath).orElse(null),
             settings.find("peers", NodeConfig::parsePeers).orElse(Map.of()),
             parseSecrets(settings, "cluster-secret"),
             parseSecrets(settings, "operator-token"),

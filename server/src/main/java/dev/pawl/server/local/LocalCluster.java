@@ -17,6 +17,7 @@ import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.Credentials;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.local.MarkerFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -264,6 +265,11 @@ public final class LocalCluster implements AutoCloseable {
     return new Slowdown(getNode(nodeId), pauseTime, runTime);
   }
 
+  /** Deletes the restart marker of a node that is down, as a reboot of its machine would. */
+  public void deleteRestartMarker(int nodeId) throws IOException {
+    MarkerFile.deleteMarkers(getConfig(nodeId).runtimeDirectory(), getIdleDataDirectory(nodeId));
+  }
+
   /** Deletes the data of a node that is down. */
   public void wipe(int nodeId) throws IOException {
     LocalPlatform.deleteRecursively(getIdleDataDirectory(nodeId));
@@ -338,6 +344,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     for (int nodeId : removedIds) {
       stop(nodeId);
+      deleteRestartMarker(nodeId);
       Files.writeString(getRemovalMarker(directory, nodeId), "");
     }
   }
@@ -442,6 +449,9 @@ public final class LocalCluster implements AutoCloseable {
       isDestroyed = true;
       try {
         killAll();
+        for (NodeProcess node : nodes) {
+          MarkerFile.deleteMarkers(node.getConfig().runtimeDirectory(), directory);
+        }
         LocalPlatform.deleteRecursively(directory);
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -4,4 +4,9 @@ import dev.pawl.protocol.Clock;
 import java.util.random.RandomGenerator;
 
 /** All that storage uses of the operating system, and that the simulator replaces. */
-public record Platform(FileSystem files, Threads threads, Clock clock, RandomGenerator random) {}
+public record Platform(
+    FileSystem files,
+    Threads threads,
+    Clock clock,
+    RandomGenerator random,
+    MarkerMemory markerMemory) {}

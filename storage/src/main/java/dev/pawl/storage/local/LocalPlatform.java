@@ -6,6 +6,7 @@ import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.disk.Platform;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,28 +25,37 @@ public final class LocalPlatform {
       Format1Check format1Check,
       Consumer<Throwable> onFatalError)
       throws IOException {
-    return openStorage(directory, config, new SystemClock(), format1Check, onFatalError);
+    return openStorage(
+        directory, config, new SystemClock(), MarkerMemory.NONE, format1Check, onFatalError);
   }
 
-  /** Opens a storage whose history and quarantine expire by {@code clock}. */
+  /**
+   * Opens a storage whose history and quarantine expire by {@code clock}. It closes {@code
+   * markerMemory}.
+   */
   public static NodeStorage openStorage(
       Path directory,
       StorageConfig config,
       Clock clock,
+      MarkerMemory markerMemory,
       Format1Check format1Check,
       Consumer<Throwable> onFatalError)
       throws IOException {
     Path path = Files.createDirectories(directory).toRealPath();
     return NodeStorage.open(
-        create(new LocalFileSystem(path), clock), path, config, format1Check, onFatalError);
+        create(new LocalFileSystem(path), clock, markerMemory),
+        path,
+        config,
+        format1Check,
+        onFatalError);
   }
 
   public static Platform create(FileSystem files) {
-    return create(files, new SystemClock());
+    return create(files, new SystemClock(), MarkerMemory.NONE);
   }
 
-  private static Platform create(FileSystem files, Clock clock) {
-    return new Platform(files, new LocalThreads(), clock, new SecureRandom());
+  private static Platform create(FileSystem files, Clock clock, MarkerMemory markerMemory) {
+    return new Platform(files, new LocalThreads(), clock, new SecureRandom(), markerMemory);
   }
 
   /** Deletes a file or a directory tree, if it exists. It follows no symbolic link. */

@@ -2,11 +2,13 @@ package dev.pawl.storage.simulated;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.Format1Check;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.disk.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +50,7 @@ public final class SimulatedDisk {
   private SimulatedThreads threads;
   private @Nullable NodeStorage storage;
   private StorageConfig config = SMALL_CONFIG;
+  private byte[] marker = Bytes.EMPTY;
 
   /** What the node's files may take in all. They are far too small to fill the whole volume. */
   private long capacityBytes = TOTAL_BYTES;
@@ -127,7 +130,22 @@ public final class SimulatedDisk {
     FileSystem files =
         new SimulatedFileSystem(
             tree, device, threads, scheduler, TOTAL_BYTES, this::getFreeBytes, onRemoval);
-    return new Platform(files, threads, scheduler, random);
+    SimulatedThreads process = threads;
+    MarkerMemory markerMemory =
+        new MarkerMemory() {
+          @Override
+          public byte[] read() {
+            return marker;
+          }
+
+          @Override
+          public void write(byte[] content) {
+            if (!process.isStopped()) {
+              marker = content;
+            }
+          }
+        };
+    return new Platform(files, threads, scheduler, random, markerMemory);
   }
 
   /** Ends the process. Its unsynced changes stay readable, and a later power loss may lose them. */
@@ -138,26 +156,45 @@ public final class SimulatedDisk {
     device.clearFailures();
   }
 
-  /** Cuts the power, which loses, reorders and tears unsynced changes. */
+  /**
+   * Cuts the power, which loses the restart marker, and loses, reorders and tears unsynced changes.
+   */
   public void crash() {
     kill();
+    marker = Bytes.EMPTY;
     tree = tree.cutPower(new PowerLoss(random));
   }
 
   /** Ends the process and empties the disk. */
   public void wipe() {
-    restore(new Copy(new DirectoryInode()));
+    restore(new Copy(new DirectoryInode(), null));
   }
 
   /** Returns what is durable now. The process continues. */
   public Copy copy() {
-    return new Copy(tree.getRoot().copyDurable());
+    return new Copy(tree.getRoot().copyDurable(), null);
   }
 
-  /** Ends the process and replaces the disk's content with {@code copy}. */
+  /**
+   * Ends the process, and continues with a copy of the disk on another machine. Returns what stays
+   * on the old one: the first {@link #restore} of that also brings back its restart marker.
+   */
+  public Copy moveToOtherMachine() {
+    Copy original = new Copy(tree.getRoot().copyDurable(), marker);
+    crash();
+    return original;
+  }
+
+  /**
+   * Ends the process and replaces the disk's content with {@code copy}. The restart marker stays.
+   */
   public void restore(Copy copy) {
     kill();
     tree = new FileTree(copy.root.copyDurable());
+    if (copy.marker != null) {
+      marker = copy.marker;
+      copy.marker = null;
+    }
   }
 
   /** Makes the disk slow, by adding {@code extraLatencyNanos} to each later sync; 0 heals it. */
@@ -260,12 +297,14 @@ public final class SimulatedDisk {
     throw new IllegalArgumentException(path + " is not a file");
   }
 
-  /** An immutable copy of a disk's durable content. */
+  /** A copy of a disk's durable content. */
   public static final class Copy {
     private final DirectoryInode root;
+    private byte @Nullable [] marker;
 
-    private Copy(DirectoryInode root) {
+    private Copy(DirectoryInode root, byte @Nullable [] marker) {
       this.root = root;
+      this.marker = marker;
     }
   }
 }

@@ -41,6 +41,7 @@ final class GroupCommitter {
   private final BackdateMarkers backdateMarkers;
   private final LogWindow window;
   private final SegmentWriter writer;
+  private final RestartMarker restartMarker;
   private final SparePool spares;
   private final SegmentReclaimer reclaimer;
   private final CommitPacer pacer;
@@ -54,6 +55,7 @@ final class GroupCommitter {
 
   private long segmentStartNanos;
   private long windowAdvanceNanos;
+  private long markedRecordBytes;
   private Wal.@Nullable LossListener lossListener;
   private volatile boolean stopped;
 
@@ -61,6 +63,7 @@ final class GroupCommitter {
       WalRecovery recovery,
       LogWindow window,
       SegmentWriter writer,
+      RestartMarker restartMarker,
       SparePool spares,
       SegmentReclaimer reclaimer,
       StorageConfig config,
@@ -74,6 +77,7 @@ final class GroupCommitter {
     this.backdateMarkers = recovery.backdateMarkers();
     this.window = window;
     this.writer = writer;
+    this.restartMarker = restartMarker;
     this.spares = spares;
     this.reclaimer = reclaimer;
     segmentStartNanos = clock.getMonotonicNanos();
@@ -201,6 +205,10 @@ final class GroupCommitter {
 
   private void commitFrame() throws IOException {
     writer.commit();
+    if (markedRecordBytes != writer.getRecordBytes()) {
+      markedRecordBytes = writer.getRecordBytes();
+      writer.runWhenDurable(() -> restartMarker.raisePosition(writer.getDurablePosition()));
+    }
     List<Completion> completions = List.copyOf(uncommittedCompletions);
     uncommittedCompletions.clear();
     writer.runWhenDurable(() -> completions.forEach(Completion::onDurable));

@@ -6,6 +6,7 @@ import dev.pawl.storage.disk.ExpiryClock;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.ForeignDataException;
+import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.disk.OwnerCheck;
 import dev.pawl.storage.disk.Quarantine;
 import dev.pawl.storage.disk.Scrubber;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /** A node's WAL and its threads. One thread opens, starts and closes it. */
 public final class Wal implements Closeable {
@@ -40,6 +42,7 @@ public final class Wal implements Closeable {
   private final ExpiryClock expiryClock;
   private final long requiredStoreSequence;
   private final WalRecovery recovery;
+  private final RestartMarker restartMarker;
   private final SegmentPreparer preparer;
   private final SegmentWriter writer;
   private final SegmentReclaimer reclaimer;
@@ -49,7 +52,13 @@ public final class Wal implements Closeable {
   private final Scrubber scrubber;
 
   /** Recovers the WAL in {@code path}. Nothing is written yet, and no thread starts. */
-  public Wal(Path path, StorageConfig config, StorageContext context) throws IOException {
+  public Wal(
+      Path path,
+      StorageConfig config,
+      MarkerMemory markerMemory,
+      RandomGenerator random,
+      StorageContext context)
+      throws IOException {
     directory = new WalDirectory(context.files(), path);
     recovery = WalRecovery.recover(directory, context.damageCounter());
     metrics = new WalMetrics(context.clock());
@@ -61,6 +70,10 @@ public final class Wal implements Closeable {
     reclaimerThread = context.threads().createPool("wal-reclaimer", 1);
     tasks = context.tasks();
     tail = recovery.tail();
+    restartMarker = new RestartMarker(directory, tail, markerMemory, random);
+    if (restartMarker.isDiskOld()) {
+      tail.index().getGroups().forEach(group -> group.getState().markLostCommits());
+    }
     segments = recovery.segments();
     requiredStoreSequence = tail.index().getStoreSequence();
     FileOwner owner = tail.header().owner();
@@ -97,7 +110,9 @@ public final class Wal implements Closeable {
             context,
             config);
     LogWindow window = new LogWindow(recovery, config.logBytes());
-    committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, config, context);
+    committer =
+        new GroupCommitter(
+            recovery, window, writer, restartMarker, spares, reclaimer, config, context);
     readers =
         new WalReaders(
             directory, segments, archive, owner.directoryId(), config.logBytes(), context);
@@ -214,6 +229,7 @@ public final class Wal implements Closeable {
   /** Makes what was recovered durable, and deletes unused files and expired history. */
   public void finishRecovery(Quarantine quarantine) throws IOException {
     recovery.makeDurable(directory, quarantine);
+    restartMarker.start();
     tail.index().setFirstSegmentMarked();
     archive.loadFiles();
     reclaimer.removeExpiredSegments();
@@ -234,6 +250,10 @@ public final class Wal implements Closeable {
 
   public LoopWal createLoopWal(Executor loop, LoopWal.DamageListener damageListener) {
     return new LoopWal(loop, damageListener, committer, readers, unopenedStates);
+  }
+
+  public RestartMarker getRestartMarker() {
+    return restartMarker;
   }
 
   public ExpiryClock getExpiryClock() {

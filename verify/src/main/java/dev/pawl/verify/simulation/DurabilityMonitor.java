@@ -178,6 +178,16 @@ final class DurabilityMonitor {
     }
 
     @Override
+    public long getContinuityId() {
+      return storage.getContinuityId();
+    }
+
+    @Override
+    public void requireSyncForContinuity() {
+      storage.requireSyncForContinuity();
+    }
+
+    @Override
     public void deleteGroup(int groupId) {
       storage.deleteGroup(groupId);
     }

@@ -1,0 +1,30 @@
+package dev.pawl.storage.disk;
+
+import dev.pawl.protocol.Bytes;
+
+/**
+ * A few bytes of memory that outlive a process, but not its machine's kernel, and that no copy of
+ * the node's disk includes. One process at a time has them.
+ */
+public interface MarkerMemory extends AutoCloseable {
+  /** That of a machine that has no such memory. */
+  MarkerMemory NONE =
+      new MarkerMemory() {
+        @Override
+        public byte[] read() {
+          return Bytes.EMPTY;
+        }
+
+        @Override
+        public void write(byte[] content) {}
+      };
+
+  /** Returns the last content that an earlier process has written, or an empty array. */
+  byte[] read();
+
+  /** Replaces the content atomically, without blocking, or throws an unchecked exception. */
+  void write(byte[] content);
+
+  @Override
+  default void close() {}
+}

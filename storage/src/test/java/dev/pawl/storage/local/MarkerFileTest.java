@@ -1,0 +1,106 @@
+package dev.pawl.storage.local;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.storage.disk.MarkerMemory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class MarkerFileTest {
+  private static final String ADDRESS = "127.0.0.1:7400";
+  private static final byte[] CONTENT = {1, 2, 3};
+
+  @TempDir private Path directory;
+  private Path runtimeDirectory;
+
+  @BeforeEach
+  void createRuntimeDirectory() throws IOException {
+    runtimeDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "marker-test-");
+    try (MarkerMemory marker = open("data", ADDRESS)) {
+      marker.write(new byte[100]);
+      marker.write(CONTENT);
+    }
+  }
+
+  @AfterEach
+  void deleteRuntimeDirectory() throws IOException {
+    LocalPlatform.deleteRecursively(runtimeDirectory);
+  }
+
+  @Test
+  void onlyTheSameDirectoryAndAddressReadTheMarker() throws IOException {
+    assertThat(read("copy", ADDRESS)).isEmpty();
+    assertThat(read("data", "127.0.0.1:7500")).isEmpty();
+    assertThat(read("data", ADDRESS)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void markerOfAnotherBootOfTheKernelIsIgnored() throws IOException {
+    Path file = listMarkers().getFirst();
+    String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+    String otherId = new StringBuilder(bootId).reverse().toString();
+
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace(bootId, otherId), ISO_8859_1);
+
+    assertThat(read("data", ADDRESS)).isEmpty();
+  }
+
+  @Test
+  void lockedMarkerIsNeitherSharedNorDeleted() throws IOException {
+    try (MarkerMemory _ = open("data", ADDRESS)) {
+      assertThatThrownBy(() -> open("data", ADDRESS)).hasMessageContaining("has locked");
+      MarkerFile.deleteMarkers(runtimeDirectory, directory.toRealPath());
+      assertThat(listMarkers()).hasSize(1);
+    }
+
+    MarkerFile.deleteMarkers(runtimeDirectory, directory.toRealPath());
+
+    assertThat(listMarkers()).isEmpty();
+  }
+
+  @Test
+  void startDeletesTheMarkersOfDeletedDataDirectories() throws IOException {
+    Files.delete(directory.resolve("data"));
+
+    open("other", ADDRESS).close();
+
+    assertThat(listMarkers()).hasSize(1);
+    assertThat(read("data", ADDRESS)).isEmpty();
+  }
+
+  @Test
+  void runtimeDirectoryMustBeATmpfs() {
+    assertThatThrownBy(() -> MarkerFile.open(Path.of("/proc"), directory, ADDRESS))
+        .hasMessageContaining("runtime-directory /proc is unusable")
+        .hasMessageContaining("expected tmpfs");
+  }
+
+  private MarkerMemory open(String dataName, String address) throws IOException {
+    return MarkerFile.open(runtimeDirectory, directory.resolve(dataName), address);
+  }
+
+  private byte[] read(String dataName, String address) throws IOException {
+    try (MarkerMemory marker = open(dataName, address)) {
+      return marker.read();
+    }
+  }
+
+  private List<Path> listMarkers() throws IOException {
+    try (Stream<Path> paths = Files.walk(runtimeDirectory)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+}
