@@ -12,11 +12,16 @@ import dev.pawl.protocol.CatalogRequest.DiscardRestore;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.ModuleIds;
+import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ConnectorBinding;
+import dev.pawl.protocol.ConnectorBinding.StreamBinding;
+import dev.pawl.protocol.ConnectorBinding.UsedName;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
@@ -112,6 +117,13 @@ final class CatalogRestore {
         current.isOfSameCluster(catalog)
             && catalog.clusterVersion() < ClusterFeature.REMEMBERED_REVOCATIONS.getVersion();
     includesSettings = isWholeBackup && current.tenants().isEmpty();
+    int bindingsVersion = ClusterFeature.CONNECTOR_BINDINGS.getVersion();
+    if (current.clusterVersion() < bindingsVersion && !listBindings(listStreams()).isEmpty()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "the backup's recreated streams and sinks need cluster version %d; upgrade every node, and check max-cluster-version"
+              .formatted(bindingsVersion));
+    }
     lacksClusterSubscription =
         !includesSettings
             && !catalog.clusterSubscriptions().isEmpty()
@@ -139,6 +151,12 @@ final class CatalogRestore {
         });
   }
 
+  private List<StreamDefinition> listStreams() {
+    return catalog.streams().stream()
+        .filter(stream -> tenantNames.contains(stream.tenant()))
+        .toList();
+  }
+
   private List<SavedToken> listTokens(Predicate<@Nullable String> isOfTenant) {
     return catalog.tokens().stream()
         .filter(saved -> isOfTenant.test(saved.token().tenant()))
@@ -152,10 +170,10 @@ final class CatalogRestore {
             listTokens(name -> name != null && tenantNames.contains(name)),
             token -> RecordCodec.encode(SavedToken.class, token).length)
         .forEach(part -> restoreObjects(List.of(), List.of(), part));
-    List<StreamDefinition> streams =
-        catalog.streams().stream().filter(stream -> tenantNames.contains(stream.tenant())).toList();
+    List<StreamDefinition> streams = listStreams();
     restoreBinaries(streams);
     restoreStreams(streams, scan);
+    restoreBindings(streams);
     // Every id of the restore has an origin, so the cluster's own hash key is never used.
     return new ItemTranslator(
         scan,
@@ -271,6 +289,40 @@ final class CatalogRestore {
                   .modules()
                   .forEach(module -> ids.moduleIds().put(module.id(), moduleIds.next())));
     }
+  }
+
+  private void restoreBindings(List<StreamDefinition> streams) {
+    List<ConnectorBinding> moved =
+        listBindings(streams).stream()
+            .map(
+                binding ->
+                    binding instanceof StreamBinding bound
+                        ? bound.moveToStream(
+                            ids.streamIds().getOrDefault(bound.streamId(), bound.streamId()))
+                        : binding)
+            .toList();
+    splitList(moved, binding -> RecordCodec.encode(ConnectorBinding.class, binding).length)
+        .forEach(part -> cluster.callCatalog(new RestoreBindings(firstTenantId, part)));
+  }
+
+  /** The names of removed tenants, and the sinks of all tenants, count as settings. */
+  private List<ConnectorBinding> listBindings(List<StreamDefinition> streams) {
+    Set<Integer> streamIds = streams.stream().map(StreamDefinition::id).collect(Collectors.toSet());
+    Set<Long> tenantHashes =
+        tenantNames.stream().map(ConnectorBinding::hashName).collect(Collectors.toSet());
+    return catalog.connectorBindings().stream()
+        .filter(
+            binding ->
+                switch (binding) {
+                  case UsedName name ->
+                      includesSettings
+                          || name.equals(UsedName.ANY)
+                          || tenantHashes.contains(name.tenantHash());
+                  case StreamBinding bound ->
+                      streamIds.contains(bound.streamId())
+                          || (includesSettings && bound.streamId() == PartitionRequest.ALL_STREAMS);
+                })
+        .toList();
   }
 
   /** A stream whose outputs only a cluster-wide subscription retained may need one of its own. */

@@ -16,7 +16,8 @@ public record CatalogBackup(
     List<SavedToken> tokens,
     List<SavedSubscription> clusterSubscriptions,
     List<String> restoringTenants,
-    int clusterVersion) {
+    int clusterVersion,
+    List<ConnectorBinding> connectorBindings) {
   public CatalogBackup withStreams(List<StreamDefinition> newStreams) {
     return new CatalogBackup(
         partitioner,
@@ -26,7 +27,8 @@ public record CatalogBackup(
         tokens,
         clusterSubscriptions,
         restoringTenants,
-        clusterVersion);
+        clusterVersion,
+        connectorBindings);
   }
 
   /** Each cluster chooses a random hash key when it is formed. */

@@ -1,11 +1,15 @@
 package dev.pawl.protocol;
 
 import static dev.pawl.protocol.Operation.Effect.CHANGE;
+import static dev.pawl.protocol.Operation.Effect.IDEMPOTENT;
 import static dev.pawl.protocol.Operation.Effect.NONE;
 import static dev.pawl.protocol.Principal.Role.ADMIN;
+import static dev.pawl.protocol.Principal.Role.CONSUME;
 import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
+import dev.pawl.protocol.ConnectorBinding.SinkName;
+import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.Request.Done;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -298,6 +302,45 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   record Subscriptions(List<Subscription> subscriptions) {}
 
+  /**
+   * Finds the stream for a Kafka source's records, with the starts of the sources whose names begin
+   * with {@code sourcePrefix}.
+   *
+   * @param writesDeadLetters whether the caller does so for a missing stream, whose name then
+   *     counts as used
+   */
+  @Operation(roles = SEND, effect = IDEMPOTENT)
+  record ResolveRoute(String tenant, String stream, String sourcePrefix, boolean writesDeadLetters)
+      implements CatalogRequest<RouteTarget> {}
+
+  /**
+   * What a stream name refers to.
+   *
+   * @param refusal why the token can send to no stream of that name; {@code streamId} is then 0
+   * @param isNamesake see {@link ConnectorBinding.Namesake}
+   * @param isAfterRemoval whether the name's previous stream was removed on request, with no
+   *     accepted loss or restore of its tenant since
+   */
+  record RouteTarget(
+      int streamId,
+      @Nullable Failure refusal,
+      boolean isNamesake,
+      boolean isAfterRemoval,
+      List<SourceStart> starts) {}
+
+  /** Stores {@code start} unless its stream has one for that source, and returns the stored one. */
+  @Operation(roles = SEND, effect = IDEMPOTENT)
+  record SetSourceStart(SourceStart start) implements CatalogRequest<SourceStart> {}
+
+  /** Returns a sink's registration, whose version is 0 if it has none. */
+  @Operation(roles = READ, effect = NONE)
+  record FindSink(int streamId, String subscription, String sink)
+      implements CatalogRequest<SinkName> {}
+
+  /** Registers a sink anew if {@link FindSink} returns {@code replaced}, and returns the result. */
+  @Operation(roles = CONSUME, effect = IDEMPOTENT)
+  record RegisterSink(SinkName replaced) implements CatalogRequest<SinkName> {}
+
   /** Adds running nodes that have no cluster, all or none. One that was added before is skipped. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
   record AddNodes(List<NodeSpec> nodes) implements CatalogRequest<Done> {}
@@ -391,6 +434,11 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       this(firstTenantId, binaries, streams, tokens, List.of());
     }
   }
+
+  /** Adds to a restore the bindings of its streams, which must exist and have their new ids. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record RestoreBindings(int firstTenantId, List<ConnectorBinding> bindings)
+      implements CatalogRequest<Done> {}
 
   record ModuleIds(List<Integer> ids) {}
 

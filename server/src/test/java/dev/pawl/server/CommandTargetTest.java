@@ -13,7 +13,10 @@ import dev.pawl.client.Cursor;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.ConnectorBinding.SinkName;
+import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Operation;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
@@ -246,6 +249,22 @@ class CommandTargetTest {
                     admin
                         .withIdempotencyKey("key", tenant)
                         .applyOnce(tenant, STREAM, new byte[0], true, () -> true))),
+        new Scenario(
+            "bind connectors",
+            0,
+            TenantFixture::replaceStream,
+            tenant -> {
+              int streamId = tenant.streamId;
+              List<CatalogRequest<?>> requests =
+                  List.of(
+                      new CatalogRequest.ResolveRoute(tenant.name, STREAM, SOURCE, true),
+                      new CatalogRequest.SetSourceStart(new SourceStart(streamId, SOURCE, 1, true)),
+                      new CatalogRequest.RegisterSink(
+                          new SinkName(streamId, SUBSCRIPTION, "sink", 0)));
+              return client ->
+                  requests.forEach(
+                      request -> PawlClient.await(client.call(Frames.CATALOG_GROUP, request)));
+            }),
         new Scenario(
             "claim idempotency key",
             0,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
@@ -59,6 +60,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, BinaryRow> binaries = TreePMap.empty();
   private TreePMap<String, Integer> binaryReferenceCounts = TreePMap.empty();
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
+  private ConnectorBindings connectorBindings = ConnectorBindings.EMPTY;
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
   private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false);
@@ -82,6 +84,7 @@ public final class Catalog implements Definitions {
     binaries = base.binaries;
     binaryReferenceCounts = base.binaryReferenceCounts;
     subscriptions = base.subscriptions;
+    connectorBindings = base.connectorBindings;
     replacedDefaults = base.replacedDefaults;
     defaultQuotas = base.defaultQuotas;
     restores = base.restores;
@@ -254,6 +257,10 @@ public final class Catalog implements Definitions {
     return binaryReferenceCounts.containsKey(sha256);
   }
 
+  public ConnectorBindings getConnectorBindings() {
+    return connectorBindings;
+  }
+
   public Collection<SubscriptionRow> getSubscriptionRows() {
     return subscriptions.values();
   }
@@ -335,6 +342,7 @@ public final class Catalog implements Definitions {
             revocations.values(),
             binaries.values(),
             subscriptions.values(),
+            connectorBindings.getRows(),
             recentChanges.getRows())
         .flatMap(Collection::stream);
   }
@@ -357,6 +365,8 @@ public final class Catalog implements Definitions {
       case BinaryRow row -> binaries = update(binaries, row.sha256(), row, mutation);
       case SubscriptionRow row ->
           subscriptions = update(subscriptions, row.subscription().name(), row, mutation);
+      case ConnectorRow row ->
+          connectorBindings = connectorBindings.apply(row, mutation.isDeletion());
       case TenantRow row -> {
         tenants = update(tenants, row.id(), row, mutation);
         tenantsByName = update(tenantsByName, row.name(), row, mutation);

@@ -3,6 +3,7 @@ package dev.pawl.control.catalog;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ConnectorBinding;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
@@ -31,6 +32,7 @@ public sealed interface Row
         Row.ChangeRow,
         Row.DefaultQuotasRow,
         Row.RestoresRow,
+        Row.ConnectorRow,
         Row.EnforcementRow {
   /** Returns the row's key in the state store. */
   default String getKey() {
@@ -49,6 +51,7 @@ public sealed interface Row
       case ChangeRow change -> "change/" + change.version();
       case DefaultQuotasRow _ -> "default-quotas";
       case RestoresRow _ -> "restores";
+      case ConnectorRow row -> ConnectorBindings.getKey(row.binding());
       case EnforcementRow _ -> "enforcement";
     };
   }
@@ -233,6 +236,9 @@ public sealed interface Row
   record RevocationsRow(
       String scope, long version, String tokenIds, int removedTenantId, String removedTokenIds)
       implements Row {}
+
+  /** See {@link ConnectorBindings}. */
+  record ConnectorRow(ConnectorBinding binding) implements Row {}
 
   /** A module's binary or configuration, shared by every version that has them. */
   record BinaryRow(String sha256, byte[] wasm) implements Row {}

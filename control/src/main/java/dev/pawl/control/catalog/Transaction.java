@@ -3,6 +3,7 @@ package dev.pawl.control.catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
@@ -144,6 +145,7 @@ public final class Transaction {
         case CountersRow _,
             BinaryRow _,
             ChangeRow _,
+            ConnectorRow _,
             DefaultQuotasRow _,
             EnforcementRow _,
             RevocationsRow _ -> {}
@@ -172,7 +174,7 @@ public final class Transaction {
       case TenantRow tenant -> !before.getStreams(tenant).isEmpty();
       case TokenRow _ -> mutation.isDeletion();
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
-      case ClusterRow _, CountersRow _, NodeRow _, Assignment _ -> false;
+      case ClusterRow _, CountersRow _, NodeRow _, Assignment _, ConnectorRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;
     };
@@ -184,6 +186,7 @@ public final class Transaction {
       case TenantRow _ -> mutation.isDeletion();
       case SubscriptionRow row -> mutation.isDeletion() || row.replacesDefault();
       case ReplacedDefaultsRow _ -> true;
+      case ConnectorRow _ -> false;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, TokenRow _, RestoresRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;
@@ -217,6 +220,7 @@ public final class Transaction {
     if (mutation.row() instanceof StreamRow stream) {
       deleteUnreferencedBinaries(previous.findStreamRow(stream.definition().id()));
     }
+    ConnectorBindings.followMutation(this, previous, mutation);
   }
 
   private void deleteUnreferencedBinaries(@Nullable StreamRow replaced) {

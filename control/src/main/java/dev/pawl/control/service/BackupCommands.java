@@ -1,7 +1,9 @@
 package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.ConnectorBindings;
 import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
@@ -19,11 +21,16 @@ import dev.pawl.protocol.CatalogRequest.ClusterSettings;
 import dev.pawl.protocol.CatalogRequest.DiscardProgress;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.ModuleIds;
+import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ConnectorBinding;
+import dev.pawl.protocol.ConnectorBinding.StreamBinding;
+import dev.pawl.protocol.ConnectorBinding.UsedName;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
@@ -66,7 +73,8 @@ final class BackupCommands {
             .map(row -> new SavedSubscription(row.subscription().name(), row.replacesDefault()))
             .toList(),
         UnfinishedRestore.listTenants(catalog).stream().map(TenantRow::name).toList(),
-        catalog.getCluster().clusterVersion());
+        catalog.getCluster().clusterVersion(),
+        catalog.getConnectorBindings().getRows().stream().map(ConnectorRow::binding).toList());
   }
 
   Binary getBinary(String sha256) {
@@ -90,6 +98,10 @@ final class BackupCommands {
             ErrorCode.ALREADY_EXISTS,
             "tenant %s exists; a restore needs a cluster that lacks its tenants"
                 .formatted(tenant.name()));
+      }
+      // The backup may lack a stream that had one of these names, which is then lost.
+      for (UsedName name : catalog.getConnectorBindings().listNames(tenant.name())) {
+        transaction.put(new ConnectorRow(name.withoutRemoval()));
       }
       lastTenantId = transaction.allocateObjectId();
       transaction.put(
@@ -160,6 +172,26 @@ final class BackupCommands {
       restoreStream(stream).definition().modules().forEach(module -> moduleIds.add(module.id()));
     }
     return new ModuleIds(moduleIds);
+  }
+
+  Done restoreBindings(RestoreBindings request) {
+    requireFeature(ClusterFeature.CONNECTOR_BINDINGS);
+    requireCurrentRestore(request.firstTenantId());
+    for (ConnectorBinding binding : request.bindings()) {
+      switch (binding) {
+        case UsedName name -> ConnectorBindings.putName(transaction, name.withoutRemoval());
+        case StreamBinding bound -> {
+          int streamId = bound.streamId();
+          if (streamId != PartitionRequest.ALL_STREAMS
+              && (!catalog.isRestoring(streamId) || catalog.findStream(streamId) == null)) {
+            throw new PawlException(
+                ErrorCode.INVALID_ARGUMENT, "stream " + streamId + " is not being restored");
+          }
+          transaction.put(new ConnectorRow(bound));
+        }
+      }
+    }
+    return new Done();
   }
 
   private void restoreToken(SavedToken saved, List<Integer> savedTenantIds) {

@@ -28,6 +28,7 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DiscardRestore;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.FindSink;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
@@ -40,10 +41,13 @@ import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
+import dev.pawl.protocol.CatalogRequest.RegisterSink;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.ResolveRoute;
+import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
@@ -51,6 +55,7 @@ import dev.pawl.protocol.CatalogRequest.SetDefaultQuotas;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.CatalogRequest.SetSourceStart;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ClusterFeature;
@@ -60,6 +65,7 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.Operation;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
@@ -131,7 +137,11 @@ public final class CatalogService {
   public void onRequest(
       Responder responder, CatalogRequest<?> request, @Nullable ChangeId changeId) {
     Principal principal = responder.getPrincipal();
-    // Only an administrator changes anything, or uses up the tenant's rate of changes.
+    if (request.getOperation().effect() == Operation.Effect.IDEMPOTENT) {
+      onIdempotentRequest(responder, request);
+      return;
+    }
+    // Only an administrator makes a change, or uses up the tenant's rate of changes with one.
     if (changeId == null || !principal.hasRole(Principal.Role.ADMIN)) {
       writer.answerQuery(responder, transaction -> execute(transaction, responder, request));
     } else {
@@ -144,6 +154,31 @@ public final class CatalogService {
     rounds.close();
     removals.close();
     enforcer.close();
+  }
+
+  /** Such a request needs no change id, and costs nothing unless it writes. */
+  private void onIdempotentRequest(Responder responder, CatalogRequest<?> request) {
+    Transaction transaction = new Transaction(writer.getCatalog());
+    Runnable answer;
+    try {
+      Record result = execute(transaction, responder, request);
+      if (transaction.getSizeBytes() > 0) {
+        Failure refusal =
+            writer.hasCapacity()
+                ? limiter.tryCharge(responder.getPrincipal(), 1)
+                : Failure.of(ErrorCode.UNAVAILABLE, "the catalog is busy, or its volume is full");
+        if (refusal != null) {
+          throw refusal.toException();
+        }
+        writer.propose(transaction);
+        writer.answerAfterCommit(responder, () -> responder.reply(result));
+        return;
+      }
+      answer = () -> responder.reply(result);
+    } catch (PawlException e) {
+      answer = () -> responder.fail(e.toFailure());
+    }
+    writer.answerAfterConfirmation(responder, answer);
   }
 
   private void onChange(Attempt attempt) {
@@ -233,6 +268,12 @@ public final class CatalogService {
           new SubscriptionCommands(transaction, principal, streamId).delete(name);
       case ListSubscriptions(int streamId) ->
           new SubscriptionCommands(transaction, principal, streamId).list();
+      case ResolveRoute resolve ->
+          new ConnectorCommands(transaction, principal).resolveRoute(resolve);
+      case SetSourceStart set -> new ConnectorCommands(transaction, principal).setSourceStart(set);
+      case FindSink find -> new ConnectorCommands(transaction, principal).findSink(find);
+      case RegisterSink register ->
+          new ConnectorCommands(transaction, principal).registerSink(register);
       case AddNodes add -> nodes.addNodes(add.nodes());
       case DrainNodes drain ->
           nodes.setStates(
@@ -244,6 +285,7 @@ public final class CatalogService {
       case GetBinary(String sha256) -> backups.getBinary(sha256);
       case BeginRestore begin -> backups.beginRestore(begin);
       case RestoreObjects restore -> backups.restoreObjects(restore);
+      case RestoreBindings restore -> backups.restoreBindings(restore);
       case DiscardRestore _ -> backups.discardRestore();
       case FinishRestore finish -> backups.finishRestore(finish, clock.getEpochMillis());
       case GetCatalogVersion _ -> new CatalogVersion(transaction.getCatalog().getVersion());
