@@ -105,6 +105,7 @@ public final class Formation {
       return;
     }
     requireValid(request);
+    identities.requireDurable();
     requireNoCluster(nodeId, identities.getStoredClusterId());
     if (pendingInit != null) {
       throw new PawlException(ErrorCode.UNAVAILABLE, "an init with other nodes is in progress");

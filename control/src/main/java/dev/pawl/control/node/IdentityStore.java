@@ -56,6 +56,9 @@ public final class IdentityStore {
   /** The stored identity, unless that has another address for this node. */
   private volatile @Nullable ClusterIdentity identity;
 
+  /** Whether the node's first identity is not durable yet, so that a crash would undo it. */
+  private boolean isJoining;
+
   /** Reads the stored identity, and throws if it was written by another node. */
   public IdentityStore(
       NodeSpec self, long bootId, int loopCount, Storage storage, PeerDirectory directory) {
@@ -167,6 +170,15 @@ public final class IdentityStore {
     }
   }
 
+  /** Throws {@link ErrorCode#UNAVAILABLE} while a crash would take the node out of its cluster. */
+  public void requireDurable() {
+    if (isJoining) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "node " + nodeId + " is joining a cluster, and its disk has not stored that yet");
+    }
+  }
+
   /** Returns whether this node has learned of its own removal from the cluster. */
   boolean isRemoved() {
     return storedIdentity != null && !storedIdentity.hasNode(nodeId);
@@ -258,6 +270,7 @@ public final class IdentityStore {
   }
 
   void save(ClusterIdentity next, Runnable onDurable) {
+    isJoining |= storedIdentity == null;
     storedIdentity = next;
     identity = next;
     publishAddresses();
@@ -266,6 +279,7 @@ public final class IdentityStore {
     log.saveHardState(writer.toByteArray());
     storage.sync(
         () -> {
+          isJoining = false;
           storage.setOwner(next.clusterId(), nodeId);
           onDurable.run();
         });

@@ -87,6 +87,10 @@ final class NodeRequestRouter {
         || request instanceof ProceedWithout) {
       identities.requireNoMoveAfterRemoval(catalogCopy.getCatalog());
     }
+    if (request instanceof GetNodeStatus
+        || request instanceof GetClusterStatus) {
+      identities.requireDurable();
+    }
     if (catalogCopy.isIsolated()
         && !(request instanceof Ping)
         && responder.session().findTokenId() != null) {

@@ -68,17 +68,15 @@ final class InboundHandshake implements Connection.Listener {
               PeerGreeting.verifyProof(
                   proof, transport.getConfig().clusterSecrets(), Side.CONNECTOR, remote, local);
           byte[] answer = PeerGreeting.computeProof(secret, Side.ACCEPTOR, remote, local);
-          if (transport.hasRivalConnection(remote)) {
-            acceptUnlessClone(remote, answer);
-          } else {
+          if (transport.isKnownProcess(remote)) {
             acceptPeer(remote, answer);
+          } else {
+            acceptUnlessClone(remote, answer);
           }
         };
   }
 
-  /**
-   * A restarted peer replaces its half-open connection, but a clone must not replace a live one.
-   */
+  /** A new process of a node is a restart, unless another one listens at its address. */
   private void acceptUnlessClone(PeerGreeting remote, byte[] proof) {
     nextStep = _ -> connection.abort("a frame arrived before the end of the handshake");
     var _ =

@@ -15,7 +15,6 @@ final class InboundPeer implements Connection.Listener {
   private final Connection connection;
   private final int nodeId;
   private final Address address;
-  private final long processId;
   private final ReadWindow readWindow;
   private boolean hasEnded;
 
@@ -24,7 +23,6 @@ final class InboundPeer implements Connection.Listener {
     this.connection = connection;
     nodeId = greeting.nodeId();
     address = greeting.address();
-    processId = greeting.processId();
     Channel channel = connection.getChannel();
     readWindow =
         new ReadWindow(
@@ -32,10 +30,6 @@ final class InboundPeer implements Connection.Listener {
             transport.getLoops(),
             channel.eventLoop(),
             this::updateReading);
-  }
-
-  long getProcessId() {
-    return processId;
   }
 
   /** Returns the address that the peer is configured with. */

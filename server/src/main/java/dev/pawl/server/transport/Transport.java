@@ -43,6 +43,7 @@ public final class Transport implements AutoCloseable {
   private final Sockets sockets;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Map<Integer, InboundPeer> inboundPeers = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> processIdsByPeerId = new ConcurrentHashMap<>();
   private final Set<ClientConnection> clients = ConcurrentHashMap.newKeySet();
   private final long maxHandshakeCount = OpenFiles.readLimit().getMaxClientCount();
 
@@ -162,12 +163,9 @@ public final class Transport implements AutoCloseable {
         config, loops.size(), getHandler().getClusterId(), processId, epochs);
   }
 
-  /** Returns whether another process with the id and address of {@code greeting} is connected. */
-  boolean hasRivalConnection(PeerGreeting greeting) {
-    InboundPeer current = inboundPeers.get(greeting.nodeId());
-    return current != null
-        && current.getAddress().equals(greeting.address())
-        && current.getProcessId() != greeting.processId();
+  /** Returns whether {@code greeting} is from the process that was last accepted as its node. */
+  boolean isKnownProcess(PeerGreeting greeting) {
+    return Objects.equals(processIdsByPeerId.get(greeting.nodeId()), greeting.processId());
   }
 
   /** Opens a connection, and then runs one of the two callbacks on {@code ioThread}. */
@@ -239,6 +237,7 @@ public final class Transport implements AutoCloseable {
 
   void acceptPeer(PeerGreeting greeting, Connection connection) {
     retainedEpochsByPeerId.put(greeting.nodeId(), greeting.retainedEpochs());
+    processIdsByPeerId.put(greeting.nodeId(), greeting.processId());
     removeHandshake(connection);
     // A node with an empty disk has no catalog yet, and learns the sender's address here.
     getOrAddPeer(greeting.nodeId(), greeting.address());

@@ -117,8 +117,9 @@ class PeerLinkTest {
     assertThat(old.peerFrames).isEmpty();
   }
 
-  @Test
-  void cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere(boolean isCloneFirst) throws Exception {
     TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
     TestNode original = startNode(1, SECRET, null, LOOP_COUNT);
     TestNode clone =
@@ -134,8 +135,10 @@ class PeerLinkTest {
                 60_000),
             LOOP_COUNT);
     nodes.add(clone);
-    sendFrame(original, receiver);
-    takeNext(receiver.peerFrames);
+    if (!isCloneFirst) {
+      sendFrame(original, receiver);
+      takeNext(receiver.peerFrames);
+    }
 
     sendFrame(clone, receiver);
 

@@ -25,6 +25,7 @@ class InterruptedInitTest {
   private final Cluster cluster = new Cluster(environment, Scenario.draw(environment, false));
   private final Client client = new Client(environment, cluster);
   private final List<ErrorCode> initErrorCodes = new ArrayList<>();
+  private final List<Long> reportedIds = new ArrayList<>();
 
   @BeforeEach
   void interruptInit() {
@@ -35,6 +36,9 @@ class InterruptedInitTest {
     client.setMinTimeoutMillis(TIMEOUT_MILLIS / 2);
     sendFailingInit();
     sendFailingInit();
+    client.call(
+        Frames.NO_GROUP, new GetNodeStatus(), status -> reportedIds.add(status.clusterId()), _ -> {});
+    environment.runFor(1_000);
     coordinator.crash();
     coordinator.getDisk().setHung(false);
     coordinator.start();
@@ -43,9 +47,9 @@ class InterruptedInitTest {
   }
 
   @Test
-  @ExpectedFailure(value = "simulator/02", message = "ALREADY_EXISTS")
   void reportsNoClusterThatACrashUndoes() {
     assertThat(initErrorCodes).doesNotContain(ErrorCode.ALREADY_EXISTS);
+    assertThat(reportedIds).allMatch(clusterId -> clusterId == NodeStatus.NO_CLUSTER);
   }
 
   @Test
