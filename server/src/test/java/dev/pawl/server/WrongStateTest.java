@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Replay;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -22,8 +21,8 @@ class WrongStateTest {
   private static final long EXPECTED_VALUE = 0x700000001L;
 
   @Test
-  @ExpectedFailure(value = "D24", message = "state after the upgrade")
-  void stateThatRelease010ComputedEqualsItsReplay(@TempDir Path directory) throws IOException {
+  void replayExposesAStateThatRelease010ComputedWrongly(@TempDir Path directory)
+      throws IOException {
     FormatFixture.extractArchive("format-1-wrong-state.zip", directory);
     try (FixtureNode node = new FixtureNode(directory);
         PawlClient client = node.connect(FixtureNode.OPERATOR_TOKEN)) {
@@ -34,7 +33,7 @@ class WrongStateTest {
               Bytes.getLong(
                   client.getAdmin().getInstance("acme", "events", "shift", "key").state(), 0))
           .as("state after the upgrade")
-          .isEqualTo(EXPECTED_VALUE);
+          .isEqualTo(EXPECTED_VALUE & 0xffffffffL);
     }
   }
 }

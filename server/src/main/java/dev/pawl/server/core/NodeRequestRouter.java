@@ -87,8 +87,7 @@ final class NodeRequestRouter {
         || request instanceof ProceedWithout) {
       identities.requireNoMoveAfterRemoval(catalogCopy.getCatalog());
     }
-    if (request instanceof GetNodeStatus
-        || request instanceof GetClusterStatus) {
+    if (request instanceof GetNodeStatus || request instanceof GetClusterStatus) {
       identities.requireDurable();
     }
     if (catalogCopy.isIsolated()

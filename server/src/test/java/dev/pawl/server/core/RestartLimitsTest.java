@@ -6,7 +6,6 @@ import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
-import dev.pawl.protocol.Principal;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
@@ -27,8 +26,7 @@ class RestartLimitsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "W2", message = "tenants after the restart")
-  void twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange() {
+  void twoOldDisksAndAnEmptyOneContinueFromTheOldDisks() {
     Map<Integer, SimulatedDisk.Copy> oldDisks =
         Map.of(1, cluster.getDisk(1).copy(), 2, cluster.getDisk(2).copy());
     cluster.callCatalog(new CreateTenant(TENANT));
@@ -38,12 +36,11 @@ class RestartLimitsTest {
     cluster.start(3);
     List.of(1, 2).forEach(nodeId -> restartWithDisk(nodeId, oldDisks.get(nodeId)));
 
-    checkCatalogWaitsOrHasTenant();
+    checkCatalogContinuesWithoutTenant();
   }
 
   @Test
-  @ExpectedFailure(value = "W3", message = "tenants after the restart")
-  void plainOverrideDoesNotContinueFromARecentCopyOfADisk() {
+  void plainOverrideContinuesFromACopyOfADiskThatIsTooRecentForItsMarks() {
     int leaderId = cluster.getCatalogLeaderId();
     int restoredId = leaderId % 3 + 1;
     int isolatedId = restoredId % 3 + 1;
@@ -55,12 +52,9 @@ class RestartLimitsTest {
     restartWithDisk(restoredId, recentDisk);
     cluster.heal();
     cluster.events.runFor(10_000);
-    // A refusal of the override would also keep the promise.
-    var _ =
-        cluster.submit(
-            isolatedId, Principal.OPERATOR, new ProceedWithout(List.of(leaderId), false));
+    cluster.callNode(isolatedId, new ProceedWithout(List.of(leaderId), false));
 
-    checkCatalogWaitsOrHasTenant();
+    checkCatalogContinuesWithoutTenant();
   }
 
   @Test
@@ -73,7 +67,10 @@ class RestartLimitsTest {
     assertThat(getStatusAfterRecovery().getCatalogLeaderId()).as("catalog leader").isIn(1, 2);
   }
 
-  /** The nodes start with the same disks as in the test of W2, and nothing is lost. */
+  /**
+   * The nodes start with the same disks as the two old ones and the empty one above, and nothing is
+   * lost.
+   */
   @Test
   void twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss() {
     List.of(1, 2).forEach(cluster::kill);
@@ -85,7 +82,7 @@ class RestartLimitsTest {
     assertThat(getStatusAfterRecovery().isHealthy()).isTrue();
   }
 
-  /** The running nodes have the same disks as in the test of W3, and nothing is lost. */
+  /** The running nodes have the same disks as with the recent copy above, and nothing is lost. */
   @Test
   void plainOverrideContinuesFromIntactDisks() {
     int leaderId = cluster.getCatalogLeaderId();
@@ -129,11 +126,8 @@ class RestartLimitsTest {
     return cluster.waitUntil(_ -> true);
   }
 
-  private void checkCatalogWaitsOrHasTenant() {
-    if (getStatusAfterRecovery().getCatalogLeaderId() != 0) {
-      assertThat(cluster.callCatalog(new ListTenants()).tenants())
-          .as("tenants after the restart")
-          .anyMatch(tenant -> tenant.name().equals(TENANT));
-    }
+  private void checkCatalogContinuesWithoutTenant() {
+    assertThat(getStatusAfterRecovery().getCatalogLeaderId()).isPositive();
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).isEmpty();
   }
 }

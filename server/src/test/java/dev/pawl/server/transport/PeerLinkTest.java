@@ -119,7 +119,8 @@ class PeerLinkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere(boolean isCloneFirst) throws Exception {
+  void cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere(boolean isCloneFirst)
+      throws Exception {
     TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
     TestNode original = startNode(1, SECRET, null, LOOP_COUNT);
     TestNode clone =

@@ -10,7 +10,6 @@ import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.Request;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +36,10 @@ class InterruptedInitTest {
     sendFailingInit();
     sendFailingInit();
     client.call(
-        Frames.NO_GROUP, new GetNodeStatus(), status -> reportedIds.add(status.clusterId()), _ -> {});
+        Frames.NO_GROUP,
+        new GetNodeStatus(),
+        status -> reportedIds.add(status.clusterId()),
+        _ -> {});
     environment.runFor(1_000);
     coordinator.crash();
     coordinator.getDisk().setHung(false);
