@@ -67,8 +67,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core2/11](bug-core2-11.md) (D7) | tried and failed | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
 | [core8/01](bug-core8-01.md) | partly fixed | `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs`, `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute` (fails) |
 | [core8/06](bug-core8-04.md) | partly fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
-| [core8/07](bug-core8-07.md) | tried and failed | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages` (fails), `RolloutTest.timersOfOtherKeysAreOnTimeWhileAKeyIsRefused`, `RolloutTest.timersOfOtherKeysAreHeldAfterEachOutageWhileAKeyIsRefused` |
-| [core8/08](bug-core8-08.md) | tried and failed | `QuotaDeadlockTest.timerWaitsWhileDeadLettersRefuseItsKeyAndAForwardedMessageWaits` (fails), `QuotaDeadlockTest.timerFreesTheQuotaOfAForwardedMessageWhileDeadLettersAreFull` |
+| [core8/07](bug-core8-07.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages`, `SilenceAlertPropertyTest` |
+| [core8/08](bug-core8-08.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `QuotaDeadlockTest.timerWaitsWhileDeadLettersRefuseItsKeyAndAForwardedMessageWaits`, `SilenceAlertPropertyTest` |
 | [core10/02](bug-core10-02.md) | partly fixed | `HistoryCopyTest.replacedDiskThatItsLeaderNeedsToCommitGetsTheInputsOfADemotedPeer`, `HistoryCopyTest.leaderWithAnUncommittedEntrySendsAReplacedDiskItsCommittedState`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
 | [core10/03](bug-core10-03.md) | partly fixed | `HistoryCopyWaitTest.shortOutageOfTheNewNodeKeepsTheFormerReplica`, `HistoryCopyWaitTest.removalEndsWhenTheNewNodeDiesDuringItsCopy`, `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` (fails) |
 | [core10/06](bug-core10-06.md) | partly fixed | `HistoryCopyWaitTest.shortOutageOfTheNewNodeKeepsTheFormerReplica`, `HistoryCopyWaitTest.removalEndsWhenTheNewNodeDiesDuringItsCopy`, `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` (fails) |
@@ -87,7 +87,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine/14](bug-engine-14.md) | no fix possible | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
 | [expelled-member](bug-expelled-member.md) | partly fixed | `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`, `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` (fails) |
 | [fatigue-edge](bug-fatigue-edge.md) | partly fixed | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt`, `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakDoNotEndIt` (fails) |
-| [fixes11/03](bug-fixes11-03.md) | not reached | `TimeTest.restartDoesNotConsumeTheHoldOfAStream` (fails) |
+| [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history11/01](bug-history11-01.md) | not reached | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` (fails) |
 | [history11/02](bug-history11-02.md) | not reached | None |

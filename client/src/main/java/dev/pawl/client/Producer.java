@@ -73,8 +73,25 @@ public final class Producer implements AutoCloseable {
    * partition.
    */
   public CompletableFuture<SourceGroup> openSourceGroup(int streamId, String name) {
+    return openSourceGroup(streamId, name, /* isRetry= */ false);
+  }
+
+  /**
+   * Like {@link #openSourceGroup(int, String)}, for one stream to which the caller has stopped
+   * sending after a failure. In every partition, that stream's timers then wait for 10 s, so that
+   * none takes the delay for silence. Repeat it that often until sending resumes.
+   */
+  public CompletableFuture<SourceGroup> reopenSourceGroup(int streamId, String name) {
+    if (streamId == PartitionRequest.ALL_STREAMS) {
+      throw new IllegalArgumentException("streamId must name one stream, but is ALL_STREAMS");
+    }
+    return openSourceGroup(streamId, name, /* isRetry= */ true);
+  }
+
+  private CompletableFuture<SourceGroup> openSourceGroup(
+      int streamId, String name, boolean isRetry) {
     SourceOpen open = SourceOpen.of(client, streamId, name);
-    return open.openExistingMarks()
+    return open.openExistingMarks(isRetry)
         .thenApply(
             opened ->
                 new SourceGroup(sender, open.sourceId(), opened.epoch(), opened.joinReplies()));

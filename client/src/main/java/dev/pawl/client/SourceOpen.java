@@ -69,10 +69,10 @@ record SourceOpen(PawlClient client, int streamId, long sourceId, @Nullable Stri
   }
 
   /** Raises the marks that exist, and waits for every partition. */
-  CompletableFuture<Opened<OpenedMarks>> openExistingMarks() {
+  CompletableFuture<Opened<OpenedMarks>> openExistingMarks(boolean isRetry) {
     return open(
         (partition, epoch) ->
-            client.call(partition, new OpenMarks(streamId, sourceId, epoch, name)),
+            client.call(partition, new OpenMarks(streamId, sourceId, epoch, name, isRetry)),
         OpenedMarks::highestEpoch,
         /* needsAll= */ true);
   }

@@ -82,7 +82,6 @@ class QuotaDeadlockTest {
   }
 
   @Test
-  @ExpectedFailure(value = "core8/08", message = "alerts of a refused key")
   void timerWaitsWhileDeadLettersRefuseItsKeyAndAForwardedMessageWaits() {
     refuseClientsWhileAMessageWaits(1);
 

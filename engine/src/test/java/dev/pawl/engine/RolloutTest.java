@@ -164,7 +164,6 @@ class RolloutTest {
   }
 
   @Test
-  @ExpectedFailure(value = "core8/07", message = "alerts of a refused key")
   void timerOfARefusedKeyWaitsForItsMessages() {
     refuseIncludedKeyWithATimer();
 
@@ -174,9 +173,14 @@ class RolloutTest {
   }
 
   @Test
-  void timersOfOtherKeysAreOnTimeWhileAKeyIsRefused() {
+  void timersOfOtherKeysWaitOnlyWhileAKeyIsRefused() {
     refuseIncludedKeyWithATimer();
-    fixture.runFor(2_000);
+    // An ordered source sends no other key while this one is refused.
+    assertThat(fixture.send(1, EXCLUDED, "timer 9 100")).isEqualTo("APPLIED");
+    fixture.runFor(9_900);
+    assertThat(fixture.readOutputs()).isEmpty();
+    fixture.runFor(1_200);
+    assertThat(fixture.readOutputs()).contains("timer9");
 
     for (int id = 2; id < 6; id++) {
       assertThat(fixture.send(1, EXCLUDED, "timer " + id + " 100")).isEqualTo("APPLIED");

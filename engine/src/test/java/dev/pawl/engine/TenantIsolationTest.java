@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TenantIsolationTest {
+  private static final long REFUSAL_HOLD_MILLIS = 11_000;
   private static final long UNLIMITED = 1L << 40;
 
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
@@ -91,7 +92,7 @@ class TenantIsolationTest {
         .containsExactly("second", "first");
 
     fixture.call(new ResubmitDeadLetter(1, 2, true));
-    fixture.advanceMillis(100);
+    fixture.advanceMillis(REFUSAL_HOLD_MILLIS);
     assertThat(fixture.readOutputs()).containsExactly("timer1");
     assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
   }
@@ -185,7 +186,7 @@ class TenantIsolationTest {
     fixture.send(1, "k", "timer 1 10");
     assertThat(fixture.send(1, "k", "append a")).contains("QUOTA_EXCEEDED", "timer-count");
 
-    fixture.advanceMillis(100);
+    fixture.advanceMillis(REFUSAL_HOLD_MILLIS);
     assertThat(fixture.send(1, "k", "size 100")).isEqualTo("APPLIED");
     assertThat(fixture.send(1, "k", "append a")).contains("QUOTA_EXCEEDED", "state-bytes");
   }
@@ -239,7 +240,7 @@ class TenantIsolationTest {
     assertThat(fixture.readOutputs()).containsExactly("x");
 
     fixture.call(new CommitCursor(1, "default", 1));
-    fixture.advanceMillis(100);
+    fixture.advanceMillis(REFUSAL_HOLD_MILLIS);
     assertThat(fixture.readOutputs()).containsExactly("timer1");
     assertThat(fixture.getError(new ReadOutputs(1, null, 0, 0)))
         .isEqualTo(ErrorCode.CURSOR_EXPIRED);

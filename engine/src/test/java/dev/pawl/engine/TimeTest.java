@@ -2,10 +2,13 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.testing.ExpectedFailure;
+import dev.pawl.protocol.Sources;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -71,19 +74,86 @@ class TimeTest {
   }
 
   @Test
-  void repeatedHoldsOfAStreamDelayATimerByBoundedTime() {
+  void timerWaitsForTheLastOfRepeatedOutagesOfAStream() {
     fixture.send(1, "k", "timer 1 100");
     for (int round = 1; round <= 15; round++) {
       fixture.changeCatalog(catalog -> catalog.setHeld(1, true));
       fixture.advanceMillis(2_000);
       fixture.changeCatalog(catalog -> catalog.setHeld(1, false));
       fixture.advanceMillis(1_000);
-      if (round == 5) {
-        assertThat(fixture.readOutputs()).isEmpty();
-      }
     }
+    assertThat(fixture.readOutputs()).isEmpty();
+
+    fixture.advanceMillis(1_500);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void holdAdvancesUnderLeadersThatEachLastShorterThanIt(int clusterVersion) {
+    fixture.changeCatalog(catalog -> catalog.setClusterVersion(clusterVersion));
+    fixture.send(1, "k", "timer 1 100");
+    var limit = new Quotas.Limit(Quotas.Kind.INSTANCE_COUNT, 1);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    assertThat(fixture.send(1, "new", "size 1")).contains("instance-count");
+
+    for (int term = 0; term < 3; term++) {
+      fixture.runFor(3_000);
+      fixture.restart();
+    }
+    assertThat(fixture.readOutputs()).isEmpty();
+    fixture.runFor(5_000);
 
     assertThat(fixture.readOutputs()).containsExactly("timer1");
+    assertThat(fixture.replica.log.stream().anyMatch(TimeTest::hasOutageRecord))
+        .isEqualTo(clusterVersion == 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reopenAfterAFailureHoldsTheTimersOfItsStream(boolean isRetry) {
+    fixture.send(1, "k", "timer 1 100");
+
+    fixture.call(new OpenMarks(1, Sources.getNamedId("kafka"), 1, null, isRetry));
+
+    fixture.runFor(9_900);
+    assertThat(fixture.readOutputs()).hasSize(isRetry ? 0 : 1);
+    fixture.runFor(1_200);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
+  private static boolean hasOutageRecord(byte[] entry) {
+    RecordCursor cursor = new RecordCursor().openEntry(entry);
+    while (cursor.advance()) {
+      if (cursor.getType() == RecordType.NOTE_OUTAGE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INSTANCE_COUNT, 4", "TIMER_COUNT, 4", "STATE_BYTES, 400"})
+  void onlyTimersThatFreeTheQuotaSilentlyFireWhileItRefuses(Quotas.Kind kind, long limit) {
+    String expire = "size 100; timer " + ScriptedGuests.EXPIRING_TIMER_ID;
+    fixture.send(1, "alerting", "size 100; timer 1 100");
+    fixture.send(1, "trapping", "size 100; timer -1 100");
+    fixture.send(1, "expiring", expire + " 200");
+    fixture.send(1, "expiring-later", expire + " 3000");
+    var limits = List.of(new Quotas.Limit(kind, limit));
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(limits)));
+    assertThat(fixture.send(1, "new", "size 1")).startsWith("QUOTA_EXCEEDED");
+    int entryCount = fixture.replica.log.size();
+
+    fixture.runFor(9_000);
+    assertThat(fixture.getUsage().instanceCount()).isEqualTo(2);
+    assertThat(fixture.readOutputs()).isEmpty();
+    assertThat(fixture.listDeadLetters()).isEmpty();
+    assertThat(fixture.replica.log).hasSizeLessThan(entryCount + 40);
+
+    fixture.runFor(2_100);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+    assertThat(fixture.listDeadLetters()).hasSize(1);
   }
 
   @Test
@@ -205,7 +275,6 @@ class TimeTest {
   }
 
   @Test
-  @ExpectedFailure(value = "fixes11/03", message = "outputs during the hold")
   void restartDoesNotConsumeTheHoldOfAStream() {
     fixture.send(1, "silent", "timer 2 6000");
     var limit = new Quotas.Limit(Quotas.Kind.MESSAGES_PER_SECOND, 0);

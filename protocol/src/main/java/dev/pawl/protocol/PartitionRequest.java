@@ -60,10 +60,17 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /**
    * Like {@link OpenSource}, only where the source has a mark already: in one stream or, with
    * {@link #ALL_STREAMS}, in each that the token reaches. See {@link Sources#OPEN_ON_DEMAND}.
+   *
+   * @param isRetry whether the producer has stopped sending to the one stream {@code streamId}
+   *     after a failure, so that its timers must wait as after a refusal
    */
   @Operation(roles = SEND, effect = IDEMPOTENT)
-  record OpenMarks(int streamId, long sourceId, long epoch, @Nullable String name)
-      implements PartitionRequest<OpenedMarks> {}
+  record OpenMarks(int streamId, long sourceId, long epoch, @Nullable String name, boolean isRetry)
+      implements PartitionRequest<OpenedMarks> {
+    public OpenMarks(int streamId, long sourceId, long epoch, @Nullable String name) {
+      this(streamId, sourceId, epoch, name, false);
+    }
+  }
 
   /**
    * The marks that were opened.

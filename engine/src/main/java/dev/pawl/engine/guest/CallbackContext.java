@@ -203,6 +203,16 @@ public final class CallbackContext implements GuestHost {
     return timers.getSize() < oldTimers.getLength();
   }
 
+  /** Returns whether the last callback has left its instance a smaller state than it had. */
+  public boolean hasSmallerState() {
+    return state.getSize() < oldState.getLength();
+  }
+
+  /** Returns whether the last callback has left neither state nor timers. */
+  public boolean isInstanceEmpty() {
+    return state.getSize() + timers.getSize() == 0;
+  }
+
   public long getFuelLimit() {
     return fuelLimit;
   }

@@ -220,7 +220,7 @@ final class Intake {
     }
     Failure violation = MessageLimits.check(message, key);
     if (violation != null) {
-      reject(stream.tenant(), batch, ordinal, violation);
+      reject(stream, batch, ordinal, violation);
     } else if (leader.waiting().hasMessages(stream.id())
         || !scheduler.canRun(stream.tenant())
         || decideOutcome(stream, batch, ordinal, null) != Task.Progress.DONE) {
@@ -254,7 +254,7 @@ final class Intake {
     if (!leader.canRunCallbacks(stream)) {
       outages.updateOutage(stream);
       if (leader.replica().isOutOfSpace()) {
-        reject(stream.tenant(), batch, ordinal, VOLUME_FULL);
+        reject(stream, batch, ordinal, VOLUME_FULL);
         return Task.Progress.DONE;
       }
       return Task.Progress.BLOCKED;
@@ -313,8 +313,7 @@ final class Intake {
       rejection = quotas.checkRollouts(stream, key);
     }
     if (rejection != null) {
-      outages.updateOutage(stream);
-      reject(tenant, batch, ordinal, rejection);
+      reject(stream, batch, ordinal, rejection);
       return Task.Progress.DONE;
     }
     return runCallbacks(stream, batch, ordinal, sequenceRow, task);
@@ -400,8 +399,7 @@ final class Intake {
     if (execution.hasSent()
         && !quotas.reserveQueues(
             stream, batch.isForwarded() ? (int) message.getEpoch() : ExecutionRouter.NO_HOPS)) {
-      outages.updateOutage(stream);
-      reject(stream.tenant(), batch, ordinal, TOO_MANY_QUEUES);
+      reject(stream, batch, ordinal, TOO_MANY_QUEUES);
       return;
     }
     stream.tenant().chargeMessage(scheduler.getNowNanos());
@@ -425,7 +423,19 @@ final class Intake {
     addOutcome(batch, ordinal, Outcome.APPLIED, null);
   }
 
-  private void reject(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
+  /** A sender retries after these two codes, so the stream's timers must wait for it. */
+  private void reject(ActiveStream stream, SendBatch batch, int ordinal, Failure rejection) {
+    if (rejection.code() == ErrorCode.QUOTA_EXCEEDED || rejection.code() == ErrorCode.UNAVAILABLE) {
+      if (batch.isForwarded()) {
+        outages.onForwardRefusal(stream);
+      } else {
+        outages.onRefusal(stream);
+      }
+    }
+    addRejection(stream.tenant(), batch, ordinal, rejection);
+  }
+
+  private void addRejection(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
     leader
         .loop()
         .metrics()
@@ -548,13 +558,18 @@ final class Intake {
 
     @Override
     public void fail(Failure failure) {
-      if (!hasOutcome) {
-        hasOutcome = true;
-        reject(tenant, batch, ordinal, failure);
-        ActiveStream stream = directory.find(streamId);
-        if (failure.equals(Tenant.PARTITION_DELAY) && stream != null && !stream.isHeld()) {
-          watchdog.onMessageTimeout(scheduler.getNowNanos());
-        }
+      if (hasOutcome) {
+        return;
+      }
+      hasOutcome = true;
+      ActiveStream stream = directory.find(streamId);
+      if (stream == null) {
+        addRejection(tenant, batch, ordinal, failure);
+        return;
+      }
+      reject(stream, batch, ordinal, failure);
+      if (failure.equals(Tenant.PARTITION_DELAY) && !stream.isHeld()) {
+        watchdog.onMessageTimeout(scheduler.getNowNanos());
       }
     }
 

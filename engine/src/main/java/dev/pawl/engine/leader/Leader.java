@@ -23,6 +23,7 @@ public final class Leader {
   private final LeaderLog log;
   private final WaitingWork waiting;
   private final StorageQuotas quotas;
+  private final StreamOutages outages;
   private final Intake intake;
   private final Forwarder forwarder;
   private final TimerDispatch timers;
@@ -54,7 +55,7 @@ public final class Leader {
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
     forwarder = new Forwarder(context);
-    StreamOutages outages = new StreamOutages(context, quotas);
+    outages = new StreamOutages(context, quotas);
     intake = new Intake(context, callbacks, quotas, forwarder, outages, watchdog);
     timers = new TimerDispatch(context, timerHold, callbacks, quotas, outages);
     outputs = new OutputReads(context, subscriptions);
@@ -67,6 +68,7 @@ public final class Leader {
             context,
             callbacks,
             quotas,
+            outages,
             logs,
             subscriptions,
             outputs,
@@ -134,6 +136,7 @@ public final class Leader {
     requests.endTurn();
     housekeeping.endTurn();
     quotas.endTurn();
+    outages.pollOutages();
     erasureSweeper.endTurn();
     backups.endPauseIfDue();
     forwarder.endTurn();

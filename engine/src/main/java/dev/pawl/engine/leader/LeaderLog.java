@@ -11,6 +11,7 @@ import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.OutageNotes;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.StreamState;
@@ -143,6 +144,13 @@ final class LeaderLog {
 
   void append(RecordType type, StreamState stream, long id, long value) {
     append(type, stream.getTenantId(), stream.getId(), id, value);
+  }
+
+  /** Appends to the open entry. See {@link OutageNotes.Kind} for {@code millis}. */
+  void appendOutageNote(OutageNotes.Kind kind, int streamId, long millis) {
+    boolean hasOwnType = loop.directory().getDefinitions().isEnabled(ClusterFeature.LOGGED_OUTAGES);
+    RecordType type = hasOwnType ? RecordType.NOTE_OUTAGE : RecordType.NOTE_REVISION;
+    appendToOpenEntry(type, 0, streamId, kind.ordinal(), millis);
   }
 
   /** Moves a source's mark past messages whose checkpoints must be in the same entry. */

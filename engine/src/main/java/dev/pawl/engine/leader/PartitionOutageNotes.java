@@ -1,6 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.OutageNotes;
 import java.util.concurrent.TimeUnit;
 
@@ -37,7 +36,8 @@ final class PartitionOutageNotes {
     availableNanos = leader.loop().clock().getMonotonicNanos();
     OutageNotes notes = leader.state().getOutageNotes();
     long timeMillis = leader.log().estimateTimeMillis();
-    hold.extend(availableNanos, notes.getPartitionHoldEndMillis() - timeMillis);
+    hold.extend(
+        availableNanos, notes.getPartitionHoldEndMillis() - leader.state().getElapsedMillis());
     Long startMillis = notes.getPartitionStartMillis();
     if (startMillis != null) {
       hold.onOutageInherited(
@@ -61,8 +61,7 @@ final class PartitionOutageNotes {
         log.hasTrustedTime() || availableMillis == NEVER_AVAILABLE
             ? hold.getOutageMillis(nowNanos, leader.loop().clock().getEpochMillis())
             : entryMillis - availableMillis + hold.getUndetectedMillis();
-    log.appendToOpenEntry(
-        RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_OUTAGE, outageMillis);
+    log.appendOutageNote(OutageNotes.Kind.PARTITION_OUTAGE, 0, outageMillis);
   }
 
   /**
@@ -80,14 +79,14 @@ final class PartitionOutageNotes {
       isInitialHoldChecked = true;
       long holdMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, hold.getEndNanos() - nowNanos));
       if (isOutageNoted() || exceedsNotedHold(holdMillis)) {
-        leader.log().append(RecordType.NOTE_REVISION, 0, 0, OutageNotes.PARTITION_HOLD, holdMillis);
+        leader.log().appendOutageNote(OutageNotes.Kind.PARTITION_HOLD, 0, holdMillis);
       }
     }
   }
 
   private boolean exceedsNotedHold(long holdMillis) {
     long notedEndMillis = leader.state().getOutageNotes().getPartitionHoldEndMillis();
-    long notedMillis = Math.max(0, notedEndMillis - leader.log().estimateTimeMillis());
+    long notedMillis = Math.max(0, notedEndMillis - leader.log().readElapsedMillis());
     return leader.state().getWakeups().hasTimers()
         && holdMillis - notedMillis >= MIN_UNNOTED_HOLD_MILLIS;
   }

@@ -84,6 +84,7 @@ final class RequestRouter {
       LeaderContext leader,
       Callbacks callbacks,
       StorageQuotas quotas,
+      StreamOutages outages,
       GuestLogs logs,
       Subscriptions subscriptions,
       OutputReads outputs,
@@ -98,7 +99,7 @@ final class RequestRouter {
     this.subscriptions = subscriptions;
     this.outputs = outputs;
     this.housekeeping = housekeeping;
-    sources = new SourceRequests(leader, quotas);
+    sources = new SourceRequests(leader, quotas, outages);
     changes = new Changes(leader);
     loans = quotas.getLoans();
     usage = new UsageRequests(leader, housekeeping, quotas);
@@ -140,7 +141,10 @@ final class RequestRouter {
           sources.openSource(call, authorize(call, request.streamId()), request);
       case OpenMarks request -> {
         if (request.streamId() != PartitionRequest.ALL_STREAMS) {
-          authorize(call, request.streamId());
+          ActiveStream stream = authorize(call, request.streamId());
+          if (request.isRetry()) {
+            sources.holdTimers(stream);
+          }
         }
         sources.openMarks(call, request);
       }

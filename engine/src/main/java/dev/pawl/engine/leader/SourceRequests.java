@@ -36,8 +36,10 @@ final class SourceRequests {
   private final LeaderContext leader;
   private final SourceFilters filters;
   private final StorageQuotas quotas;
+  private final StreamOutages outages;
 
-  SourceRequests(LeaderContext leader, StorageQuotas quotas) {
+  SourceRequests(LeaderContext leader, StorageQuotas quotas, StreamOutages outages) {
+    this.outages = outages;
     this.leader = leader;
     filters = new SourceFilters(leader);
     this.quotas = quotas;
@@ -77,6 +79,11 @@ final class SourceRequests {
             marks.getChecksum(mark),
             getHistoryEpoch(),
             filters.listFilters(stream.id(), request.sourceId())));
+  }
+
+  /** Lets the messages of a producer that has to retry go before the stream's timers. */
+  void holdTimers(ActiveStream stream) {
+    outages.onRefusal(stream);
   }
 
   void openMarks(Call call, OpenMarks request) {
@@ -215,6 +222,7 @@ final class SourceRequests {
     Failure refusal =
         mark == SourceMarks.NO_SLOT ? quotas.checkOpen(stream.tenant(), stream.id()) : null;
     if (refusal != null) {
+      holdTimers(stream);
       throw refusal.toException();
     }
     return mark;

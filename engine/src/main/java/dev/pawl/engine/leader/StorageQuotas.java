@@ -22,7 +22,9 @@ import dev.pawl.protocol.StoredQuota;
 import dev.pawl.replication.Replica;
 import java.time.Duration;
 import java.util.Arrays;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a tenant's usage in one partition against that partition's share of its quotas. */
@@ -35,10 +37,9 @@ final class StorageQuotas {
   private static final int FORWARDED_DEAD_LETTER_SHARES = 1;
   private static final int TIMER_DEAD_LETTER_SHARES = 2;
 
-  /**
-   * A refused input counts as waiting for this long, which covers its retry and a timer's holds.
-   */
-  private static final long INPUT_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
+  /** The quotas that timers free, by deleting instances, timers or state. */
+  private static final List<StoredQuota> INSTANCE_QUOTAS =
+      List.of(StoredQuota.STATE_BYTES, StoredQuota.TIMERS, StoredQuota.INSTANCES);
 
   /** This many pairs of streams can forward to each other whatever the quota of sources. */
   private static final int MIN_STREAM_PAIR_COUNT = 64;
@@ -49,9 +50,6 @@ final class StorageQuotas {
   private final LeaderContext leader;
   private final Streams streams;
   private final QuotaLoans loans;
-
-  /** When {@link #checkAcknowledgedInput} last refused, for the tenants whose input is waiting. */
-  private final Int2ObjectHashMap<Long> refusalNanosByTenantId = new Int2ObjectHashMap<>();
 
   /** See {@link Replica#getTenantLimitBytes}. It is constant between the checks of one message. */
   private long volumeLimitBytes = Long.MAX_VALUE;
@@ -76,10 +74,6 @@ final class StorageQuotas {
         fraction > 1
             ? Long.MAX_VALUE
             : (long) Math.ceil(fraction * (getStoredBytes(streams.getTotal()) + 1));
-    if (!refusalNanosByTenantId.isEmpty()) {
-      long nowNanos = leader.loop().scheduler().getNowNanos();
-      refusalNanosByTenantId.values().removeIf(nanos -> nowNanos - nanos > INPUT_WAIT_NANOS);
-    }
   }
 
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
@@ -160,7 +154,7 @@ final class StorageQuotas {
   @Nullable Failure checkForwarded(ActiveStream stream, Slice key) {
     return doDeadLettersBlockForwarding(stream)
         ? describeFullDeadLetters(stream.tenant())
-        : checkAcknowledgedInput(stream.tenant(), stream.modules(), key);
+        : checkStoredData(stream.tenant(), stream.modules(), key);
   }
 
   /** Only its own dead letters stop a stream: those of an earlier stage may be waiting for it. */
@@ -169,32 +163,23 @@ final class StorageQuotas {
         && getAmount(stream, Resource.DEAD_LETTER_BYTES) > 0;
   }
 
-  /** No sender can give up such an input, so timers must make room for it if it is refused. */
-  private @Nullable Failure checkAcknowledgedInput(
-      Tenant tenant, ActiveModule[] modules, Slice key) {
-    Failure refusal = checkStoredData(tenant, modules, key);
-    if (refusal != null
-        && refusal.code() == ErrorCode.QUOTA_EXCEEDED
-        && hasReachedInstanceQuotas(tenant)) {
-      refusalNanosByTenantId.put(tenant.getId(), (Long) leader.loop().scheduler().getNowNanos());
+  Set<StoredQuota> getReachedInstanceQuotas(Tenant tenant) {
+    Set<StoredQuota> reached = EnumSet.noneOf(StoredQuota.class);
+    INSTANCE_QUOTAS.stream().filter(kind -> hasReached(tenant, kind)).forEach(reached::add);
+    return reached;
+  }
+
+  /**
+   * Returns whether full outboxes and dead letters may be waiting for a quota that timers free. It
+   * holds well below the limit, or each expiry would pause the next.
+   */
+  private boolean isNearInstanceQuota(Tenant tenant) {
+    for (StoredQuota kind : INSTANCE_QUOTAS) {
+      if (hasUsedHalfShare(tenant, kind)) {
+        return true;
+      }
     }
-    return refusal;
-  }
-
-  private boolean hasReachedInstanceQuotas(Tenant tenant) {
-    return hasReached(tenant, StoredQuota.STATE_BYTES)
-        || hasReached(tenant, StoredQuota.TIMERS)
-        || hasReached(tenant, StoredQuota.INSTANCES);
-  }
-
-  private boolean isInputWaiting(Tenant tenant) {
-    return refusalNanosByTenantId.containsKey(tenant.getId());
-  }
-
-  /** A full outbox may itself be waiting for the quota that the stream's timers free. */
-  private boolean doesOutboxBlockTimers(ActiveStream stream) {
-    return isOutboxFull(stream)
-        && !(isInputWaiting(stream.tenant()) && hasReachedInstanceQuotas(stream.tenant()));
+    return false;
   }
 
   /**
@@ -287,13 +272,14 @@ final class StorageQuotas {
       ActiveStream stream, ActiveModule module, Slice key, boolean isTimer) {
     Tenant tenant = stream.tenant();
     if (areQueuesExhausted(stream)
-        || ((isTimer ? doesOutboxBlockTimers(stream) : isOutboxFull(stream))
+        || (isOutboxFull(stream)
+            && !(isTimer && isNearInstanceQuota(tenant))
             && !doDeadLettersBlockForwarding(stream))) {
       return describeFullOutboxes(tenant);
     }
     return isTimer
         ? checkTimerQuotas(tenant, "")
-        : checkAcknowledgedInput(tenant, new ActiveModule[] {module}, key);
+        : checkStoredData(tenant, new ActiveModule[] {module}, key);
   }
 
   /** Returns whether the tenant has forwarded messages, and with them a full backlog. */
@@ -391,13 +377,14 @@ final class StorageQuotas {
             + " 'pawl tenant quota --source-count'");
   }
 
+  /** Returns whether the tenant has no room for what a timer might add. */
   boolean areTimersPaused(ActiveStream stream) {
     Tenant tenant = stream.tenant();
     if (checkConversion(tenant) != null || areQueuesExhausted(stream)) {
       return true;
     }
-    return isInputWaiting(tenant)
-        ? areDeadLettersFull(tenant, TIMER_DEAD_LETTER_SHARES) || doesOutboxBlockTimers(stream)
+    return isNearInstanceQuota(tenant)
+        ? areDeadLettersFull(tenant, TIMER_DEAD_LETTER_SHARES)
         : areDeadLettersFull(tenant, 0)
             || areOutboxesBacklogged(tenant)
             || !hasRoomForQueues(stream, ExecutionRouter.NO_HOPS);
@@ -503,11 +490,15 @@ final class StorageQuotas {
   }
 
   private boolean hasReached(Tenant tenant, StoredQuota kind) {
+    return hasUsedHalfShare(tenant, kind)
+        && getAmount(tenant, kind) >= loans.getLimit(tenant, kind);
+  }
+
+  private boolean hasUsedHalfShare(Tenant tenant, StoredQuota kind) {
     long quota = kind.getValue(tenant.getQuotas());
     long factor = 2L * getPartitionCount();
     return streams.getTotal().get(QuotaLoans.getResource(kind)) * factor >= quota
-        && getAmount(tenant, kind) * factor >= quota
-        && getAmount(tenant, kind) >= loans.getLimit(tenant, kind);
+        && getAmount(tenant, kind) * factor >= quota;
   }
 
   private long getAmount(Tenant tenant, StoredQuota kind) {

@@ -1,41 +1,101 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.OutageNotes;
-import java.util.List;
+import dev.pawl.protocol.StoredQuota;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the periods in which single streams of a partition take no message, as during a deploy
- * or with a full backlog. Like an outage of the partition, each is followed by a hold of timers.
- * Only a stream that is in an outage or a hold has an entry.
+ * Decides when the timers of a stream wait for its senders.
+ *
+ * <p>Every refusal starts a <em>hold</em> that outlasts the sender's next retry, whatever its
+ * cause. An <em>outage</em> is a period in which the stream can run no timer at all, as during a
+ * deploy or with a full backlog. Like an outage of the partition, it is followed by a hold of its
+ * own length. Only a stream that is in an outage or a hold has an entry.
  */
 final class StreamOutages {
   private static final long POLL_INTERVAL_NANOS = 20_000_000;
 
+  /** A sender that retries at least this often keeps its stream's timers held. */
+  private static final long REFUSAL_HOLD_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(TimerHold.MAX_HOLD_MILLIS);
+
+  /** Refusals extend a hold in steps, because each extension is logged. */
+  private static final long HOLD_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final class Entry {
+    /** Null unless an outage is open. */
+    @Nullable Long outageStartNanos;
+
+    long holdEndNanos = Long.MIN_VALUE;
+    boolean isHoldNoted = true;
+
+    /** The instance quotas that the tenant had reached at a refusal in this hold. */
+    final Set<StoredQuota> reachedQuotas = EnumSet.noneOf(StoredQuota.class);
+  }
+
   private final LeaderContext leader;
   private final StorageQuotas quotas;
-  private final Int2ObjectHashMap<Long> startNanosByStreamId = new Int2ObjectHashMap<>();
-  private final Int2ObjectHashMap<Long> holdEndNanosByStreamId = new Int2ObjectHashMap<>();
+  private final OutageNotes notes;
+  private final Map<Integer, Entry> entriesByStreamId = new TreeMap<>();
   private long nextPollNanos = Long.MIN_VALUE;
 
   StreamOutages(LeaderContext leader, StorageQuotas quotas) {
     this.leader = leader;
     this.quotas = quotas;
-    OutageNotes notes = leader.state().getOutageNotes();
+    notes = leader.state().getOutageNotes();
+    long timeMillis = leader.log().estimateTimeMillis();
+    long elapsedMillis = leader.state().getElapsedMillis();
     notes
         .getStartMillisByStreamId()
-        .forEach((id, millis) -> startNanosByStreamId.put(id, convertToNanos(millis)));
+        .forEach((id, millis) -> editEntry(id).outageStartNanos = addToNow(millis - timeMillis));
     notes
         .getHoldEndMillisByStreamId()
-        .forEach((id, millis) -> holdEndNanosByStreamId.put(id, convertToNanos(millis)));
+        .forEach((id, millis) -> editEntry(id).holdEndNanos = addToNow(millis - elapsedMillis));
   }
 
-  private Long convertToNanos(long recordedMillis) {
-    return getNowNanos()
-        + TimeUnit.MILLISECONDS.toNanos(recordedMillis - leader.log().estimateTimeMillis());
+  private long addToNow(long millis) {
+    return getNowNanos() + TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  private Entry editEntry(int streamId) {
+    return entriesByStreamId.computeIfAbsent(streamId, _ -> new Entry());
+  }
+
+  /** Reports that a sender will have to retry a message of {@code stream}. */
+  void onRefusal(ActiveStream stream) {
+    updateOutage(stream);
+    Entry entry = editEntry(stream.id());
+    entry.reachedQuotas.addAll(quotas.getReachedInstanceQuotas(stream.tenant()));
+    if (entry.holdEndNanos < getNowNanos() + REFUSAL_HOLD_NANOS) {
+      extendHold(entry, REFUSAL_HOLD_NANOS + HOLD_STEP_NANOS);
+    }
+  }
+
+  /**
+   * Like {@link #onRefusal}. But a forwarded message is acknowledged, and is retried for ever. So
+   * at an instance quota, it must not hold the timers that make room for it.
+   */
+  void onForwardRefusal(ActiveStream stream) {
+    Set<StoredQuota> reachedQuotas = quotas.getReachedInstanceQuotas(stream.tenant());
+    if (reachedQuotas.isEmpty()) {
+      onRefusal(stream);
+    } else {
+      updateOutage(stream);
+      editEntry(stream.id()).reachedQuotas.addAll(reachedQuotas);
+    }
+  }
+
+  private void extendHold(Entry entry, long holdNanos) {
+    if (holdNanos > 0 && getNowNanos() + holdNanos > entry.holdEndNanos) {
+      entry.holdEndNanos = getNowNanos() + holdNanos;
+      entry.isHoldNoted = false;
+      nextPollNanos = Long.MIN_VALUE;
+    }
   }
 
   /**
@@ -44,92 +104,110 @@ final class StreamOutages {
    */
   boolean updateOutage(ActiveStream stream) {
     if (stream.isHeld() || stream.tenant().checkRates() != null || quotas.areTimersPaused(stream)) {
-      startNanosByStreamId.computeIfAbsent(stream.id(), (int _) -> getNowNanos());
+      Entry entry = editEntry(stream.id());
+      if (entry.outageStartNanos == null) {
+        entry.outageStartNanos = getNowNanos();
+      }
       return true;
     }
-    Long startNanos = startNanosByStreamId.remove(stream.id());
-    if (startNanos != null) {
-      long outageMillis = TimeUnit.NANOSECONDS.toMillis(getNowNanos() - startNanos);
-      long endNanos = getNowNanos() + TimerHold.getHoldNanos(outageMillis);
-      holdEndNanosByStreamId.put(stream.id(), (Long) Math.max(endNanos, getHoldEndNanos(stream)));
+    Entry entry = entriesByStreamId.get(stream.id());
+    if (entry != null && entry.outageStartNanos != null) {
+      extendHold(entry, TimerHold.getHoldNanos(getMillisSince(entry.outageStartNanos)));
+      entry.outageStartNanos = null;
     }
     return false;
   }
 
-  /** Returns the monotonic time until which the stream's timers wait for retried messages. */
-  long getHoldEndNanos(ActiveStream stream) {
-    return Math.max(
-        holdEndNanosByStreamId.getOrDefault(stream.id(), (Long) Long.MIN_VALUE),
-        getRestoreHoldEndNanos(stream));
+  /** Returns whether the stream's timers wait for retried messages. */
+  boolean isHolding(ActiveStream stream) {
+    Entry entry = entriesByStreamId.get(stream.id());
+    return (entry != null && getNowNanos() < entry.holdEndNanos) || isRestoreRecent(stream);
+  }
+
+  /** Returns the quotas that a timer may free during the hold, if it has no other effect. */
+  Set<StoredQuota> getQuotasToFree(ActiveStream stream) {
+    Entry entry = entriesByStreamId.get(stream.id());
+    return entry == null ? Set.of() : entry.reachedQuotas;
   }
 
   /** A restore ends an outage that began with its backup. Its epoch is the second of its end. */
-  private long getRestoreHoldEndNanos(ActiveStream stream) {
+  private boolean isRestoreRecent(ActiveStream stream) {
     Long restoreEpoch = leader.loop().directory().findRestoreEpoch(stream);
     if (restoreEpoch == null) {
-      return Long.MIN_VALUE;
+      return false;
     }
     long ageMillis =
         leader.loop().clock().getEpochMillis() - TimeUnit.SECONDS.toMillis(restoreEpoch + 1);
-    return Math.abs(ageMillis) < TimerHold.MAX_HOLD_MILLIS
-        ? getNowNanos() + TimeUnit.MILLISECONDS.toNanos(TimerHold.MAX_HOLD_MILLIS - ageMillis)
-        : Long.MIN_VALUE;
+    return Math.abs(ageMillis) < TimerHold.MAX_HOLD_MILLIS;
   }
 
-  /** Notices the ends of outages that no message or timer meets, and forgets past holds. */
+  /**
+   * Notices the ends of outages that no message or timer meets, logs changes, and forgets past
+   * holds. It ends each turn, so that a hold commits before its refusal is answered.
+   */
   void pollOutages() {
-    if (getNowNanos() < nextPollNanos
-        || (startNanosByStreamId.isEmpty()
-            && holdEndNanosByStreamId.isEmpty()
-            && getNotedStreamIds().isEmpty())) {
+    if (entriesByStreamId.isEmpty() || getNowNanos() < nextPollNanos) {
       return;
     }
-    nextPollNanos = getNowNanos() + POLL_INTERVAL_NANOS;
-    for (int streamId : startNanosByStreamId.keySet().toArray(Integer[]::new)) {
-      ActiveStream stream = leader.loop().directory().find(streamId);
-      if (stream == null) {
-        startNanosByStreamId.remove(streamId);
-      } else {
-        updateOutage(stream);
-      }
-    }
-    holdEndNanosByStreamId.values().removeIf(endNanos -> endNanos <= getNowNanos());
-    if (leader.state().getWakeups().hasTimers() && leader.canRunCallbacks()) {
-      appendNotes();
-    }
-  }
-
-  /** Logs the starts and ends of the outages that are long enough for a hold. */
-  private void appendNotes() {
-    for (int streamId : List.copyOf(getNotedStreamIds())) {
-      if (!startNanosByStreamId.containsKey(streamId)) {
-        long endNanos = holdEndNanosByStreamId.getOrDefault(streamId, (Long) getNowNanos());
-        appendNote(OutageNotes.STREAM_HOLD, streamId, endNanos - getNowNanos());
-      }
-    }
-    startNanosByStreamId.forEach(
-        (streamId, startNanos) -> {
-          long outageNanos = getNowNanos() - startNanos;
-          if (TimerHold.getHoldNanos(TimeUnit.NANOSECONDS.toMillis(outageNanos)) > 0
-              && !getNotedStreamIds().contains(streamId)) {
-            appendNote(OutageNotes.STREAM_OUTAGE, streamId, outageNanos);
+    boolean canLog = canAppendNotes();
+    entriesByStreamId.forEach(
+        (streamId, entry) -> {
+          ActiveStream stream = leader.loop().directory().find(streamId);
+          if (stream == null) {
+            entry.outageStartNanos = null;
+          } else if (entry.outageStartNanos != null) {
+            updateOutage(stream);
+          }
+          if (canLog) {
+            appendNotes(streamId, entry);
           }
         });
+    entriesByStreamId.entrySet().removeIf(it -> isFinished(it.getKey(), it.getValue()));
+    nextPollNanos = getNowNanos() + POLL_INTERVAL_NANOS;
   }
 
-  private void appendNote(int kind, int streamId, long durationNanos) {
-    leader
-        .log()
-        .append(
-            RecordType.NOTE_REVISION,
-            0,
-            streamId,
-            kind,
-            TimeUnit.NANOSECONDS.toMillis(durationNanos));
+  /**
+   * A refusal is logged even if the partition lacks space or memory, until that outage is so long
+   * that a successor would apply the longest hold anyway.
+   */
+  private boolean canAppendNotes() {
+    Long startMillis = notes.getPartitionStartMillis();
+    return !leader.replica().isHandingOver()
+        && (startMillis == null
+            || leader.log().estimateTimeMillis() - startMillis < TimerHold.MAX_HOLD_MILLIS);
   }
 
-  private Set<Integer> getNotedStreamIds() {
-    return leader.state().getOutageNotes().getStartMillisByStreamId().keySet();
+  private boolean isFinished(int streamId, Entry entry) {
+    return entry.outageStartNanos == null
+        && entry.holdEndNanos <= getNowNanos()
+        && !isOutageNoted(streamId);
+  }
+
+  /** An outage is logged once it is long enough for a hold. A hold's note ends a noted outage. */
+  private void appendNotes(int streamId, Entry entry) {
+    boolean hasTimers = leader.state().getWakeups().hasTimers();
+    Long startNanos = entry.outageStartNanos;
+    if ((hasTimers && !entry.isHoldNoted) || (startNanos == null && isOutageNoted(streamId))) {
+      entry.isHoldNoted = true;
+      long holdMillis = -getMillisSince(Math.max(entry.holdEndNanos, getNowNanos()));
+      leader.log().appendOutageNote(OutageNotes.Kind.STREAM_HOLD, streamId, holdMillis);
+    }
+    if (hasTimers
+        && startNanos != null
+        && !isOutageNoted(streamId)
+        && TimerHold.getHoldNanos(getMillisSince(startNanos)) > 0) {
+      leader
+          .log()
+          .appendOutageNote(OutageNotes.Kind.STREAM_OUTAGE, streamId, getMillisSince(startNanos));
+    }
+  }
+
+  private boolean isOutageNoted(int streamId) {
+    return notes.getStartMillisByStreamId().containsKey(streamId);
+  }
+
+  private long getMillisSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(getNowNanos() - nanos);
   }
 
   private long getNowNanos() {

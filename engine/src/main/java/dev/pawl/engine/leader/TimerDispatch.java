@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -12,10 +13,11 @@ import dev.pawl.engine.state.OutageNotes;
 import dev.pawl.engine.state.Wakeup;
 import dev.pawl.engine.state.Wakeups;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.StoredQuota;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.sandbox.Callback;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Gives each module that has due {@link Wakeup}s a task, which fires one timer in each step. */
 final class TimerDispatch {
@@ -28,6 +30,12 @@ final class TimerDispatch {
   private static final long MAX_WAIT_MILLIS = 1_000;
 
   private static final long MAX_UNRECORDED_MILLIS = 5_000;
+  private static final long MAX_UNRECORDED_HOLD_MILLIS = 1_000;
+
+  // The pause between two passes over a module's timers grows with the callbacks that it discarded.
+  private static final long PAUSE_NANOS_PER_DISCARD = 2_000_000;
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final LeaderContext leader;
   private final TimerHold hold;
@@ -54,13 +62,13 @@ final class TimerDispatch {
   }
 
   void dispatchDueWakeups() {
-    outages.pollOutages();
     stallNote.appendIfStalled();
     long maxDeadlineMillis = updateMaxDeadlineMillis();
     if (maxDeadlineMillis == Long.MIN_VALUE) {
       return;
     }
     recordSlewedTime();
+    recordHoldProgress();
     if (getWaitMillis() > 0) {
       return;
     }
@@ -122,6 +130,17 @@ final class TimerDispatch {
     }
   }
 
+  /** A new leader repeats the part of a hold that follows the last entry. */
+  private void recordHoldProgress() {
+    long endMillis = leader.state().getOutageNotes().getLastHoldEndMillis();
+    long recordedMillis = leader.state().getElapsedMillis();
+    if (recordedMillis < endMillis
+        && leader.log().readElapsedMillis()
+            >= Math.min(endMillis, recordedMillis + MAX_UNRECORDED_HOLD_MILLIS)) {
+      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+    }
+  }
+
   private long getNowNanos() {
     return leader.loop().scheduler().getNowNanos();
   }
@@ -143,7 +162,7 @@ final class TimerDispatch {
         isNoted = false;
       } else if (!isNoted && !isUncommitted && !leader.replica().isHandingOver()) {
         isNoted = isUncommitted = true;
-        leader.log().append(RecordType.NOTE_REVISION, 0, 0, OutageNotes.STALL, 0);
+        leader.log().appendOutageNote(OutageNotes.Kind.STALL, 0, 0);
         leader.log().releaseAfterCommit(this);
       }
     }
@@ -159,23 +178,19 @@ final class TimerDispatch {
     }
   }
 
-  /** Handles a module's wake-ups up to a time, and then returns the module to the schedule. */
+  /**
+   * Handles a module's wake-ups up to a time, and then returns the module to the schedule. A timer
+   * whose callback may not commit yet moves behind the others, which may free what it waits for.
+   */
   private final class DueWakeups implements Task {
     private final ModuleWakeups due;
-    private long throughMillis;
+    private final long throughMillis;
 
-    private long dispatchNanos = getNowNanos();
+    /** The stream's messages that have arrived by then go first. */
+    private long readyNanos = getNowNanos();
 
-    /** The wake-up whose callback was discarded because it would keep adding to a full outbox. */
-    private @Nullable Wakeup repeatingSender;
-
-    /** Set while the first wake-up waits for room, which later timers may have to make. */
-    private @Nullable WakeupCursor cursor;
-
-    private long resumeNanos = Long.MIN_VALUE;
-
-    /** Bounds the sum of the holds after refusals, so that repeated ones starve no timer. */
-    private long remainingHoldNanos = TimerHold.PERIOD_NANOS;
+    private int discardedCount;
+    private long lastDiscardNanos;
 
     DueWakeups(ModuleWakeups due, long throughMillis) {
       this.due = due;
@@ -185,12 +200,7 @@ final class TimerDispatch {
     @Override
     public Progress run() {
       ActiveStream stream = leader.loop().directory().find(due.getStreamId());
-      if (stream != null
-          && (!hasStreamResumed(stream)
-              || isHeld()
-              || leader
-                  .waiting()
-                  .hasMessageFrom(stream.id(), Math.max(dispatchNanos, resumeNanos)))) {
+      if (stream != null && mustWait(stream)) {
         return Progress.BLOCKED;
       }
       ActiveModule module = stream == null ? null : stream.findModule(due.getModuleId());
@@ -199,55 +209,20 @@ final class TimerDispatch {
         return Progress.DONE;
       }
       if (due.getEarliestMillis() > throughMillis) {
-        return finish();
+        return finishPass(stream);
       }
       Wakeup wakeup = due.findFirst();
-      if (repeatingSender == null || quotas.hasRoomForRepeatingSender(stream.tenant())) {
-        repeatingSender = null;
-        cursor = null;
-        return wakeup == null ? Progress.BLOCKED : handleWakeup(stream, module, wakeup);
-      } else if (cursor == null) {
-        cursor = new WakeupCursor(leader, due, repeatingSender);
-      }
-      return handleLaterWakeup(stream, module, cursor);
+      return wakeup == null ? Progress.BLOCKED : handleWakeup(stream, module, wakeup);
     }
 
-    private Progress handleLaterWakeup(
-        ActiveStream stream, ActiveModule module, WakeupCursor cursor) {
-      long maxDeadlineMillis = updateMaxDeadlineMillis();
-      Wakeup wakeup = cursor.findNext(throughMillis);
-      if (wakeup == null) {
-        throughMillis =
-            Math.max(throughMillis, Math.min(leader.log().readTimeMillis(), maxDeadlineMillis));
-        dispatchNanos = getNowNanos();
-        return Progress.BLOCKED;
+    private boolean mustWait(ActiveStream stream) {
+      if (outages.updateOutage(stream)
+          || (outages.isHolding(stream) && outages.getQuotasToFree(stream).isEmpty())) {
+        readyNanos = getNowNanos();
+        return true;
       }
-      byte[] instance = leader.state().getInstances().find(module.getId(), Slice.of(wakeup.key()));
-      if (instance == null || wakeup.timeMillis() > maxDeadlineMillis) {
-        return Progress.BLOCKED;
-      } else if (wakeup.equals(repeatingSender)
-          || Instances.getWakeupMillis(instance) != wakeup.timeMillis()) {
-        cursor.advance();
-        return Progress.YIELDED;
-      }
-      return handleWakeup(stream, module, wakeup);
-    }
-
-    private boolean isHeld() {
-      return Math.min(due.getEarliestMillis(), throughMillis) > updateMaxDeadlineMillis();
-    }
-
-    private boolean hasStreamResumed(ActiveStream stream) {
-      if (outages.updateOutage(stream)) {
-        return false;
-      }
-      long startNanos = Math.max(resumeNanos, getNowNanos());
-      long endNanos = Math.min(outages.getHoldEndNanos(stream), startNanos + remainingHoldNanos);
-      if (endNanos > startNanos) {
-        remainingHoldNanos -= endNanos - startNanos;
-        resumeNanos = endNanos;
-      }
-      return getNowNanos() >= resumeNanos;
+      return Math.min(due.getEarliestMillis(), throughMillis) > updateMaxDeadlineMillis()
+          || leader.waiting().hasMessageFrom(stream.id(), readyNanos);
     }
 
     private Progress handleWakeup(ActiveStream stream, ActiveModule module, Wakeup wakeup) {
@@ -282,20 +257,49 @@ final class TimerDispatch {
             stream,
             module,
             new Invocation().setEvent(Callback.TIMER, Timers.getId(timers, earliest), key),
-            execution -> logFiring(stream, wakeup, execution));
+            execution -> logFiring(stream, module, key, execution));
       }
-      return due.getEarliestMillis() > throughMillis ? finish() : Progress.YIELDED;
+      return due.getEarliestMillis() > throughMillis ? finishPass(stream) : Progress.YIELDED;
     }
 
-    /** Only timers that leave fewer timers may add to the outboxes without a bound. */
-    private void logFiring(ActiveStream stream, Wakeup wakeup, Execution execution) {
-      if (execution.hasSent()
-          && !execution.getContext().hasFewerTimers()
-          && !quotas.hasRoomForRepeatingSender(stream.tenant())) {
-        repeatingSender = wakeup;
-      } else {
+    private void logFiring(
+        ActiveStream stream, ActiveModule module, Slice key, Execution execution) {
+      if (mayCommit(stream, execution)) {
         leader.log().appendCheckpoints(stream, execution);
+      } else {
+        discardedCount++;
+        lastDiscardNanos = getNowNanos();
+        callbacks.change(RecordType.REARM, stream, module, key, callbacks.getPrepared(module, key));
       }
+    }
+
+    /**
+     * During a hold, a timer must free a quota and raise no alert. Otherwise, only timers that
+     * leave fewer timers may add to the outboxes without a bound.
+     */
+    private boolean mayCommit(ActiveStream stream, Execution execution) {
+      CallbackContext context = execution.getContext();
+      if (outages.isHolding(stream)) {
+        Set<StoredQuota> reached = outages.getQuotasToFree(stream);
+        return context.getTypedEffectCount() == 0
+            && ((reached.contains(StoredQuota.INSTANCES) && context.isInstanceEmpty())
+                || (reached.contains(StoredQuota.TIMERS) && context.hasFewerTimers())
+                || (reached.contains(StoredQuota.STATE_BYTES) && context.hasSmallerState()));
+      }
+      return !execution.hasSent()
+          || context.hasFewerTimers()
+          || quotas.hasRoomForRepeatingSender(stream.tenant());
+    }
+
+    /** Delays the next pass while that would discard the same callbacks. */
+    private Progress finishPass(ActiveStream stream) {
+      long pauseNanos =
+          Math.clamp(discardedCount * PAUSE_NANOS_PER_DISCARD, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
+      boolean mustPause =
+          discardedCount > 0
+              && getNowNanos() - lastDiscardNanos < pauseNanos
+              && (outages.isHolding(stream) || !quotas.hasRoomForRepeatingSender(stream.tenant()));
+      return mustPause ? Progress.BLOCKED : finish();
     }
 
     private Progress finish() {

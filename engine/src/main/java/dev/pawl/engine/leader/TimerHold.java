@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class TimerHold {
   /** The sum of the holds that one timer waits for before it may be released. */
-  static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   static final long MAX_HOLD_MILLIS = 10_000;
 

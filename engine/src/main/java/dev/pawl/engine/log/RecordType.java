@@ -70,8 +70,8 @@ public enum RecordType {
    */
   START_TERM,
   /**
-   * Changes nothing; its entry carries a newer catalog revision or elapsed time. It may describe an
-   * outage; see {@code OutageNotes}.
+   * Changes nothing; its entry carries a newer catalog revision or elapsed time. Below cluster
+   * version 4, it also stands for {@link #NOTE_OUTAGE}.
    */
   NOTE_REVISION,
   /**
@@ -143,5 +143,10 @@ public enum RecordType {
   /** {@code tenant, stream, effects}: adds a {@code BackupItem}; see {@code RestoredItems}. */
   RESTORE_ITEM,
   /** {@code id u64, effects}: replaces the row of {@code VersionLayouts} of module {@code id}. */
-  NOTE_LAYOUTS
+  NOTE_LAYOUTS,
+  /**
+   * {@code 0, stream or 0, kind, milliseconds}: starts an outage, or a hold of timers; see {@code
+   * OutageNotes}. It needs cluster version 4.
+   */
+  NOTE_OUTAGE
 }

@@ -7,7 +7,6 @@ import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Wakeup}s of one module, in order of time. */
@@ -77,11 +76,6 @@ public final class ModuleWakeups {
       queue.loadHead(onLoaded);
     }
     return due;
-  }
-
-  /** Passes up to {@code maxCount} successors of {@code after}, at once if they are in memory. */
-  public void listAfter(Wakeup after, int maxCount, Consumer<List<Wakeup>> callback) {
-    queue.list(after, maxCount, page -> callback.accept(page.entries()));
   }
 
   private static final class Rows implements StoredQueue.Layout<Wakeup> {

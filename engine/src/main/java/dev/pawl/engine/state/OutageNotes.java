@@ -8,95 +8,114 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outages that leaders have logged, so that a successor holds timers for them. A note is a
- * {@code NOTE_REVISION} whose id is one of the constants; older nodes ignore it. Notes affect no
- * replicated state. A stream has at most one entry in each map.
+ * The outages and holds that leaders have logged, so that a successor continues them. An outage
+ * starts at a recorded time. A hold ends at an elapsed time, which stops without a leader, so that
+ * no restart consumes it. A stream has at most one of each.
  *
- * <p>Open outages and unfinished holds are flushed at the end of the partition's header. An older
- * release ignores those bytes, and its next flush drops them.
+ * <p>A note is a {@code NOTE_OUTAGE} record or, below cluster version 4, a {@code NOTE_REVISION}
+ * with the same fields. Open outages and unfinished holds are flushed at the end of the partition's
+ * header. There, a hold's end is the header's recorded time plus the remaining duration.
  *
  * <pre>
- * notes: | kind | stream id, or 0 | recorded time of the outage's start or the hold's end | ...
+ * notes: | kind | stream id, or 0 | the outage's start or the hold's end | ...
  * </pre>
  */
 public final class OutageNotes {
-  /** The leader does not commit. The note's own commit ends that outage. */
-  public static final int STALL = 1;
+  /** What a note's {@code id} says, and what its {@code value} means. Ordinals are stored. */
+  public enum Kind {
+    /** The entry only records the time. */
+    NONE,
 
-  /** The stream has taken no message for {@code value} milliseconds. */
-  public static final int STREAM_OUTAGE = 2;
+    /** The leader does not commit. The note's own commit ends that outage. */
+    STALL,
 
-  /** The stream's outage has ended, and its timers wait for {@code value} milliseconds. */
-  public static final int STREAM_HOLD = 3;
+    /** The stream has taken no message for {@code value} milliseconds. */
+    STREAM_OUTAGE,
 
-  /**
-   * The leader can commit, but has run no callback since {@code value} milliseconds before the
-   * entry's time. That may be negative if its clock is untrusted.
-   */
-  public static final int PARTITION_OUTAGE = 4;
+    /** The stream's outage, if any, has ended, and its timers wait for {@code value} ms. */
+    STREAM_HOLD,
 
-  /** The partition's outage has ended, and its timers wait for {@code value} milliseconds. */
-  public static final int PARTITION_HOLD = 5;
+    /**
+     * The leader can commit, but has run no callback since {@code value} milliseconds before the
+     * entry's time. That may be negative if its clock is untrusted.
+     */
+    PARTITION_OUTAGE,
 
+    /** The partition's outage has ended, and its timers wait for {@code value} milliseconds. */
+    PARTITION_HOLD
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  private final PartitionState state;
   private final Map<Integer, Long> startMillisByStreamId = new TreeMap<>();
   private final Map<Integer, Long> holdEndMillisByStreamId = new TreeMap<>();
   private long stallCount;
   private @Nullable Long partitionStartMillis;
   private long partitionHoldEndMillis;
+  private long lastHoldEndMillis;
 
-  void apply(LogRecord note, long timeMillis) {
-    switch ((int) note.getId()) {
+  OutageNotes(PartitionState state) {
+    this.state = state;
+  }
+
+  void apply(LogRecord note) {
+    Kind kind = KINDS[(int) note.getId()];
+    if (kind == Kind.STREAM_HOLD) {
+      startMillisByStreamId.remove(note.getStreamId());
+    } else if (kind == Kind.PARTITION_HOLD) {
+      partitionStartMillis = null;
+    }
+    addNote(kind, note.getStreamId(), isHold(kind) ? note.getValue() : -note.getValue());
+  }
+
+  private static boolean isHold(Kind kind) {
+    return kind == Kind.STREAM_HOLD || kind == Kind.PARTITION_HOLD;
+  }
+
+  /** {@code offsetMillis} is an outage's start or a hold's end, relative to the last entry. */
+  private void addNote(Kind kind, int streamId, long offsetMillis) {
+    long endMillis = state.getElapsedMillis() + offsetMillis;
+    switch (kind) {
+      case NONE -> {}
       case STALL -> stallCount++;
       case STREAM_OUTAGE ->
-          startMillisByStreamId.put(note.getStreamId(), timeMillis - note.getValue());
-      case STREAM_HOLD -> {
-        startMillisByStreamId.remove(note.getStreamId());
-        holdEndMillisByStreamId.values().removeIf(endMillis -> endMillis <= timeMillis);
-        holdEndMillisByStreamId.put(note.getStreamId(), timeMillis + note.getValue());
-      }
-      case PARTITION_OUTAGE -> partitionStartMillis = timeMillis - note.getValue();
-      case PARTITION_HOLD -> {
-        partitionStartMillis = null;
-        partitionHoldEndMillis = timeMillis + note.getValue();
-      }
-      default -> {}
+          startMillisByStreamId.put(streamId, state.getTimeMillis() + offsetMillis);
+      case STREAM_HOLD -> holdEndMillisByStreamId.put(streamId, endMillis);
+      case PARTITION_OUTAGE -> partitionStartMillis = state.getTimeMillis() + offsetMillis;
+      case PARTITION_HOLD -> partitionHoldEndMillis = endMillis;
+    }
+    if (isHold(kind)) {
+      lastHoldEndMillis = Math.max(lastHoldEndMillis, endMillis);
     }
   }
 
-  /** Writes the notes that still matter at the recorded time {@code timeMillis}, if any. */
-  void writeTo(WireWriter writer, long timeMillis) {
-    startMillisByStreamId.forEach((id, millis) -> writeNote(writer, STREAM_OUTAGE, id, millis));
+  /** Drops the holds that have ended, and writes the other notes, if any. */
+  void writeTo(WireWriter writer) {
+    holdEndMillisByStreamId.values().removeIf(millis -> millis <= state.getElapsedMillis());
+    long originMillis = state.getTimeMillis() - state.getElapsedMillis();
+    startMillisByStreamId.forEach(
+        (id, millis) -> writeNote(writer, Kind.STREAM_OUTAGE, id, millis));
     holdEndMillisByStreamId.forEach(
-        (id, millis) -> {
-          if (millis > timeMillis) {
-            writeNote(writer, STREAM_HOLD, id, millis);
-          }
-        });
+        (id, millis) -> writeNote(writer, Kind.STREAM_HOLD, id, originMillis + millis));
     if (partitionStartMillis != null) {
-      writeNote(writer, PARTITION_OUTAGE, 0, partitionStartMillis);
+      writeNote(writer, Kind.PARTITION_OUTAGE, 0, partitionStartMillis);
     }
-    if (partitionHoldEndMillis > timeMillis) {
-      writeNote(writer, PARTITION_HOLD, 0, partitionHoldEndMillis);
+    if (partitionHoldEndMillis > state.getElapsedMillis()) {
+      writeNote(writer, Kind.PARTITION_HOLD, 0, originMillis + partitionHoldEndMillis);
     }
   }
 
-  private static void writeNote(WireWriter writer, int kind, int streamId, long millis) {
-    writer.writeVarint(kind).writeVarint(streamId).writeVarint(millis);
+  private static void writeNote(WireWriter writer, Kind kind, int streamId, long millis) {
+    writer.writeVarint(kind.ordinal()).writeVarint(streamId).writeVarint(millis);
   }
 
-  /** Reads all that remains in {@code reader}. */
+  /** Reads all that remains in {@code reader}. The state must have the header's times. */
   void readFrom(WireReader reader) {
     while (reader.hasRemaining()) {
-      int kind = reader.readCount();
+      Kind kind = KINDS[reader.readCount()];
       int streamId = (int) reader.readVarint();
-      long millis = reader.readVarint();
-      switch (kind) {
-        case STREAM_OUTAGE -> startMillisByStreamId.put(streamId, millis);
-        case STREAM_HOLD -> holdEndMillisByStreamId.put(streamId, millis);
-        case PARTITION_OUTAGE -> partitionStartMillis = millis;
-        case PARTITION_HOLD -> partitionHoldEndMillis = millis;
-        default -> {}
-      }
+      addNote(kind, streamId, reader.readVarint() - state.getTimeMillis());
     }
   }
 
@@ -109,8 +128,14 @@ public final class OutageNotes {
     return partitionStartMillis;
   }
 
+  /** Returns an elapsed time. */
   public long getPartitionHoldEndMillis() {
     return partitionHoldEndMillis;
+  }
+
+  /** Returns the elapsed time by which all holds end. */
+  public long getLastHoldEndMillis() {
+    return lastHoldEndMillis;
   }
 
   /** Returns the recorded times at which the open outages began. */
@@ -118,6 +143,7 @@ public final class OutageNotes {
     return startMillisByStreamId;
   }
 
+  /** Returns elapsed times, some of which may have passed. */
   public Map<Integer, Long> getHoldEndMillisByStreamId() {
     return holdEndMillisByStreamId;
   }

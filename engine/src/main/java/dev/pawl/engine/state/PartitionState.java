@@ -47,7 +47,7 @@ public final class PartitionState {
   private final Wakeups wakeups;
   private final SourceMarks marks;
   private final SourceNames sourceNames;
-  private final OutageNotes outageNotes = new OutageNotes();
+  private final OutageNotes outageNotes = new OutageNotes(this);
   private final RetainedLog retained;
   private final Outboxes outboxes;
   private final InstanceCache instances;
@@ -220,7 +220,7 @@ public final class PartitionState {
     header.writeVarint(revision).writeVarint(retained.lastSequence).writeVarint(elapsedMillis);
     lostPositions.writeTo(header);
     lostSequences.writeTo(header);
-    outageNotes.writeTo(header, timeMillis);
+    outageNotes.writeTo(header);
     batch.put(Table.HEADER.createKey(0), header.toByteArray());
     rowKinds.forEach(kind -> kind.collectChanges(batch));
     collectedPosition = position;

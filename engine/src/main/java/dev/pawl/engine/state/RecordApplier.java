@@ -255,7 +255,7 @@ public final class RecordApplier {
         }
       }
       case START_TERM -> state.startTerm(record.getId(), record.getValue());
-      case NOTE_REVISION -> state.getOutageNotes().apply(record, state.timeMillis);
+      case NOTE_REVISION, NOTE_OUTAGE -> state.getOutageNotes().apply(record);
       case SUBJECT -> {}
     }
   }

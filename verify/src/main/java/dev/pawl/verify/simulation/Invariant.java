@@ -40,6 +40,8 @@ public enum Invariant {
   LINEARIZABLE_READS,
   /** A timer fires once, and not before its deadline. */
   TIMERS_FIRE_ONCE,
+  /** After a refusal, the stream's timers wait for 10 s, under whichever leaders. */
+  REFUSALS_HOLD_TIMERS,
   /**
    * Recorded time never decreases in a partition, ignores a jump of one node's clock, and returns
    * to the wall clock after a jump of all.

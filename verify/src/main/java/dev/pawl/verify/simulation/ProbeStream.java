@@ -25,9 +25,12 @@ final class ProbeStream {
 
   /** Runs the simulation until a tenant, a stream and a module with this {@code name} exist. */
   ProbeStream(Client client, DataLossRun.Waiter waiter, String name) {
+    this(client, waiter, name, new GuestVersion(1, GuestVersion.Upgrade.CONVERTS, false).getWasm());
+  }
+
+  ProbeStream(Client client, DataLossRun.Waiter waiter, String name, byte[] wasm) {
     this.client = client;
     this.waiter = waiter;
-    byte[] wasm = new GuestVersion(1, GuestVersion.Upgrade.CONVERTS, false).getWasm();
     client.callAndWait(Frames.CATALOG_GROUP, new CreateTenant(name), waiter);
     client.callAndWait(
         Frames.CATALOG_GROUP, new DeployModule(name, name, name, wasm, false), waiter);

@@ -169,6 +169,11 @@ public final class Simulation {
       return;
     }
     Workload workload = new Workload(environment, cluster, createStreams(), history);
+    RefusalProbe refusalProbe = null;
+    if (!scenario.hasTenantChurn() && environment.drawBoolean(0.5)) {
+      refusalProbe = new RefusalProbe(workload, this::waitUntil);
+      refusalProbe.start();
+    }
     startClients(workload);
     Administrator administrator = new Administrator(workload);
     administrator.start();
@@ -186,6 +191,9 @@ public final class Simulation {
       churn.checkAnswers();
     } else {
       waitUntil(mergeProbe::isFinished, () -> "a burst of the merge probe is pending");
+    }
+    if (refusalProbe != null) {
+      refusalProbe.finish();
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
