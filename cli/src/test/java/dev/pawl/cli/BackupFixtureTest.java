@@ -9,19 +9,20 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Restores what {@link BackupFixtureGenerator} wrote. The fixture is never regenerated. */
+/** Restores what {@link BackupFixtureGenerator} wrote. The fixtures are never regenerated. */
 class BackupFixtureTest extends ClientCommandsTestBase {
   /** Follows a manifest's magic and checksum. */
   private static final int VERSION_OFFSET = 8 + 64;
 
-  @Test
-  void restoresFormat2() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"backup-format-2.zip", "backup-release-0.2.0.zip"})
+  void restoresFormat2(String archive) throws Exception {
     String token;
     try (FileSystem zip =
-            FileSystems.newFileSystem(
-                Path.of(getClass().getResource("backup-format-2.zip").toURI()));
+            FileSystems.newFileSystem(Path.of(getClass().getResource(archive).toURI()));
         Stream<Path> paths = Files.walk(zip.getPath("backups"))) {
       token = Files.readString(zip.getPath("read-token.txt"));
       for (Path path : paths.toList()) {
@@ -49,5 +50,6 @@ class BackupFixtureTest extends ClientCommandsTestBase {
     assertThat(instance.required("timers").toString()).containsAnyOf("4102444800000", "2100-01-01");
     assertThat(sendCsv(0, 75).parseColumn("applied_count")).containsExactly("1");
     assertThat(getState("bus-0")).isEqualTo("{\"count\":30}");
+    run("tenant", "remove", "fixture").assertSuccess();
   }
 }

@@ -79,7 +79,12 @@ class FormatFixtureTest {
   private int streamId;
 
   @ParameterizedTest
-  @CsvSource({"format-1.zip, 1, false", "format-2.zip, 2, false", "cluster-version-3.zip, 2, true"})
+  @CsvSource({
+    "format-1.zip, 1, false",
+    "format-2.zip, 2, false",
+    "cluster-version-3.zip, 2, true",
+    "release-0.2.0.zip, 2, true"
+  })
   void readsEverythingThatWasStored(String archive, int formatVersion, boolean hasScript)
       throws IOException {
     FormatFixture.extractArchive(archive, directory);

@@ -39,7 +39,8 @@ async function searchDeadLetters(streamPath, text, signal) {
   let sizeBytes = 0;
   let query = {};
   while (query !== null && sizeBytes < MAX_DEAD_LETTER_BYTES) {
-    const page = await getJson([...streamPath, "dead-letters"], query, signal);
+    signal.throwIfAborted();
+    const page = await getJson([...streamPath, "dead-letters"], query);
     const matches = page.dead_letters.filter((letter) => getLetterText(letter).includes(text));
     rows.push(...matches);
     sizeBytes += JSON.stringify(matches).length;

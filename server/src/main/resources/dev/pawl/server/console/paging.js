@@ -22,13 +22,23 @@ export function createPagedTable(columns, { rows, notice }, getText, emptyText, 
   const warning = createElement("p", { class: "warning" });
   let matches = rows;
   let start = 0;
+  let lastSearch = Promise.resolve();
+
+  /** A node finishes an abandoned request, so one per keystroke would exhaust the tenant's share. */
+  function searchAfterLast(text, signal) {
+    lastSearch = Promise.allSettled([lastSearch]).then(() => {
+      signal.throwIfAborted();
+      return search(text, signal);
+    });
+    return lastSearch;
+  }
 
   async function loadMatches(signal) {
     const text = filter.value;
     const found =
       notice === "" || text === ""
         ? { rows: rows.filter((row) => getText(row).includes(text)), notice }
-        : await search(text, signal);
+        : await searchAfterLast(text, signal);
     signal.throwIfAborted();
     matches = found.rows;
     setText(warning, found.notice);

@@ -32,6 +32,20 @@ class ConsoleTest extends HttpTestBase {
           unreachable))
       """;
 
+  /** Counts the requests for dead letters, and delays them until {@code releaseSearches()}. */
+  private static final String HOLD_SEARCHES_SCRIPT =
+      """
+      (() => {
+        const { promise, resolve } = Promise.withResolvers();
+        const originalFetch = fetch;
+        Object.assign(window, { searchCount: 0, releaseSearches: resolve });
+        window.fetch = async (url, options) => {
+          if (url.includes("dead-letters")) await (searchCount++, promise);
+          return originalFetch(url, options);
+        };
+      })()
+      """;
+
   private static Browser browser;
 
   /** Sends batches until it is closed. */
@@ -279,7 +293,7 @@ class ConsoleTest extends HttpTestBase {
     caller.callSuccessfully(
         "PUT",
         "/modules/echo",
-        "export function onMessage(message) { console.log('size ' + message.bytes().length); if (message.key === 'k') throw new Error('size ' + message.bytes().length); }");
+        "export function onMessage(message) { throw new Error('size ' + message.bytes().length); }");
     for (int index = 0; index < 18; index++) {
       caller.callSuccessfully(
           "POST",
@@ -290,11 +304,31 @@ class ConsoleTest extends HttpTestBase {
     openStream(caller.token(), "search/gps");
 
     browser.findElement("#dead-letters .warning");
+    browser.evaluate(HOLD_SEARCHES_SCRIPT);
     browser.findElement("#dead-letters input").sendKeys("size 1000017");
+    assertThat(browser.evaluate("searchCount")).as("requests for 12 keystrokes").isEqualTo(1L);
+    browser.evaluate("releaseSearches()");
     browser.waitForText("#dead-letters .pager", "1 to 1 of 1");
-    assertThat(caller.getJson("/logs?contains=1000017").get("lines")).hasSize(1);
     // A hex dump is built only when it is opened.
     assertThat(browser.getText("#dead-letters")).hasSizeLessThan(10_000);
+  }
+
+  @Test
+  void logFilterReturnsOnlyTheMatchingLines() throws Exception {
+    Caller caller = createTenant("lines");
+    caller.callSuccessfully(
+        "PUT",
+        "/modules/echo",
+        "export function onMessage(message) { console.log('first'); console.log('second', message.text(), 'end'); }");
+    List<String> lines = List.of();
+    // Only a partition's leader has its lines, so an election loses them.
+    for (int attempt = 0; attempt < 10 && lines.isEmpty(); attempt++) {
+      caller.callSuccessfully(
+          "POST", "/messages", JSON.writeValueAsString(Map.of("key", "k", "payload", attempt)));
+      lines = caller.getJson("/logs?contains=" + attempt + "+end").findValuesAsText("text");
+    }
+
+    assertThat(lines).singleElement().asString().startsWith("second");
   }
 
   @Test
