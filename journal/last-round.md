@@ -27,7 +27,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 
 ## Untried leads
 
-- **History:** a former voter that a cancelled drain takes back; a source with damaged history or a full volume; a copy from a source that has not yet backdated a late erasure. Some rebuilds failed in mixed clusters after moves at cluster version 2, which copies no history; that cause is not confirmed.
+- **History:** a former voter that a cancelled drain takes back. Some rebuilds failed in mixed clusters after moves at cluster version 2, which copies no history; that cause is not confirmed.
 - **Core:** 16 failed handovers of a stopping leader in 0.5 s; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
 - **Copies of a cluster:** the catalog elected no leader after a move whose `set-address` commands ran, against the manual, while a learner or a voter that had missed a removal was stopped (seen on real processes, cause unknown); a dead member that is given its unchanged address; one empty disk beside one that missed a `node add`; proposals that never expire; `http-address` and `bind-address` after `set-address`; a directory in which an older release removed nodes; `node remove --data-dir` with another cluster's `--address`.
 - **Timers:** an outage note that an older release never closes, or that a new leader drops before its catalog has the stream; reads while that note waits for a full volume.
@@ -65,13 +65,13 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | no fix possible | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
 | [core2/11](bug-core2-11.md) (D7) | tried and failed | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
-| [core8/01](bug-core8-01.md) | partly fixed | `HistoryCopyTest.rebuiltReplicaWaitsForTheOnlySourceOfSomeInputs`, `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute` (fails) |
+| [core8/01](bug-core8-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute`, `HistoryCopyWaitTest.outagesOfEachReplicaInTurnLoseNoInput` |
 | [core8/06](bug-core8-04.md) | partly fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
 | [core8/07](bug-core8-07.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages`, `SilenceAlertPropertyTest` |
 | [core8/08](bug-core8-08.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `QuotaDeadlockTest.timerWaitsWhileDeadLettersRefuseItsKeyAndAForwardedMessageWaits`, `SilenceAlertPropertyTest` |
-| [core10/02](bug-core10-02.md) | partly fixed | `HistoryCopyTest.replacedDiskThatItsLeaderNeedsToCommitGetsTheInputsOfADemotedPeer`, `HistoryCopyTest.leaderWithAnUncommittedEntrySendsAReplacedDiskItsCommittedState`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
-| [core10/03](bug-core10-03.md) | partly fixed | `HistoryCopyWaitTest.shortOutageOfTheNewNodeKeepsTheFormerReplica`, `HistoryCopyWaitTest.removalEndsWhenTheNewNodeDiesDuringItsCopy`, `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` (fails) |
-| [core10/06](bug-core10-06.md) | partly fixed | `HistoryCopyWaitTest.shortOutageOfTheNewNodeKeepsTheFormerReplica`, `HistoryCopyWaitTest.removalEndsWhenTheNewNodeDiesDuringItsCopy`, `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` (fails) |
+| [core10/02](bug-core10-02.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `CompleteHistoryTest.replacedDiskThatItsLeaderNeedsToCommitGetsEveryInput` |
+| [core10/03](bug-core10-03.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` |
+| [core10/06](bug-core10-06.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` |
 | [core/03](bug-core-03.md) | tried and failed | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails), `ClusterCommandsTest.statusNamesThePipelinesAfterAnAcceptedLoss` |
 | [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
 | [D6](bug-D6.md) | partly fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt` (fails) |
@@ -89,8 +89,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [fatigue-edge](bug-fatigue-edge.md) | partly fixed | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt`, `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakDoNotEndIt` (fails) |
 | [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
-| [history11/01](bug-history11-01.md) | not reached | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` (fails) |
-| [history11/02](bug-history11-02.md) | not reached | None |
+| [history11/01](bug-history11-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` |
+| [history11/02](bug-history11-02.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `CompleteHistoryTest.replacedDiskThatItsLeaderNeedsToCommitGetsEveryInput` |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
 | [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
 | [J15](suspected-engine-bugs.md) | not reproduced | None |
@@ -235,7 +235,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core8/03](bug-core8-03.md) | fixed | `TimeTest.runningFollowerHoldsTimersForAnOutageOfItsLeader`, `TimeTest.outageThatSpansAHandoverIsHeldForItsWholeDuration`, `TimeTest.runningFollowerDoesNotRepeatAFinishedHold` |
 | [core8/04](bug-core8-04.md) | fixed | `HistoryCopyTest.changeOfLeaderWhileAReplicaReceivesTheWholeLogLosesNoInput` |
 | [core8/05](bug-history-recopied.md) | fixed | `HistoryCopyWaitTest.followerThatMissedTenMegabytesCopiesOnlyThose` |
-| [core10/01](bug-core10-01.md) | fixed | `MovedInputsTest.laggingLearnerGetsTheInputsThatItsPredecessorStored` |
+| [core10/01](bug-core10-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `InputsTest.everyReplicaStoresEveryInput` |
 | [core10/04](bug-core10-04.md) | fixed | `TimeTest.replicaThatStartsFromAFlushKeepsTheHoldAfterAnOutageWithoutALeader` |
 | [core10/05](bug-core10-05.md) | fixed | `ConcurrentHistoryCopyTest.rebuiltReplicaGetsTheInputsThatPrecedeTheGapOfALaggingReplica` |
 | [core10/07](bug-core10-07.md) | fixed | `ConcurrentHistoryCopyTest.copiesDoNotWaitForEachOtherAfterTheirSilentSourcesAreRemoved` |

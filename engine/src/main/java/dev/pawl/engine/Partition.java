@@ -152,8 +152,10 @@ final class Partition implements StateMachine {
   }
 
   @Override
-  public int getInputsOffset(byte[] payload) {
-    return Format1Entry.isFormat1(payload) ? payload.length : RecordCursor.getRecordsEnd(payload);
+  public long getProposalMillis(byte[] payload) {
+    return Format1Entry.isFormat1(payload)
+        ? Long.MAX_VALUE
+        : RecordCursor.readHeader(payload).timeMillis();
   }
 
   /** Evicts while the budget is exceeded, but not the instances that an entry is waiting for. */

@@ -58,8 +58,8 @@ public enum ClusterFeature {
   /** The catalog stores where each connector starts in a stream or a subscription. */
   CONNECTOR_BINDINGS(4),
 
-  /** Every replica stores the inputs of every entry. */
-  COMPLETE_ENTRIES(4),
+  /** The former replicas of a move stay as learners until its voters have copied their history. */
+  RETAINED_REPLICAS(4),
 
   /** An accepted loss starts a new incarnation of the cluster. */
   INCARNATIONS(4),

@@ -4,11 +4,11 @@ import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.SnapshotStore.SnapshotSource;
 import dev.pawl.storage.StoreReader;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -296,17 +296,10 @@ final class Applier implements Replica {
     requireLeader().getFetcher().startFetch(positions, consumer, () -> runIfOpen(onDone));
   }
 
-  LogEntry omitInputs(LogEntry entry) {
-    byte[] payload = entry.payload();
-    int length =
-        entry.type() == LogEntry.COMMAND ? stateMachine.getInputsOffset(payload) : payload.length;
-    return length == payload.length
-        ? entry
-        : new LogEntry(
-            entry.index(),
-            entry.term(),
-            LogEntry.COMMAND_WITHOUT_INPUTS,
-            Arrays.copyOf(payload, length));
+  /** Returns a function for {@link GroupLog#exportHistory}. */
+  ToLongFunction<LogEntry> getProposalTimeReader() {
+    StateMachine machine = stateMachine;
+    return entry -> entry.isCommand() ? machine.getProposalMillis(entry.payload()) : Long.MAX_VALUE;
   }
 
   private <T> void readStore(Function<StoreReader.View, T> query, Consumer<T> callback) {

@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the follower of three voters that receives entries only once they are committed, and so
- * without their inputs. No guarantee depends on the choice: a commit needs a majority either way.
+ * Chooses the follower of three voters that receives entries only once they are committed, and in
+ * batches. No guarantee depends on the choice: a commit needs a majority either way.
  *
  * <p>During a <i>trial</i>, both followers receive every entry at once. The one that more of its
  * commits did not need is then deferred, until the next trial. That starts periodically, and as
@@ -130,8 +130,8 @@ final class Deferral {
   }
 
   /**
-   * The timeout starts at an entry's first sync, not at its append. If all disks are slow, a third
-   * copy would only add to their load.
+   * The timeout starts at an entry's first sync, not at its append. If all disks are slow, smaller
+   * batches would only add to their load.
    */
   private boolean pollFallbackTimeout(Replicator immediate, long timeoutNanos) {
     if (awaitedIndex <= log.getCommitIndex()) {

@@ -10,8 +10,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Fetches commands that a leader holds without their inputs from its followers' {@link
- * FetchService}s. One request is in flight at a time, and concurrent fetches take turns.
+ * Fetches commands that a leader holds without their inputs, as release 0.2.0 sent some, from its
+ * followers' {@link FetchService}s. One request is in flight at a time, and concurrent fetches take
+ * turns.
  */
 final class EntryFetcher {
   private static final int MAX_REQUESTED_COUNT = 256;

@@ -2,10 +2,18 @@ package dev.pawl.replication;
 
 import dev.pawl.replication.Message.FetchRequest;
 import dev.pawl.replication.Message.FetchResponse;
+import dev.pawl.replication.Message.HistoryCoverage;
+import dev.pawl.replication.Message.HistoryResponse;
 import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an {@link EntryFetcher} or a {@link HistoryCopy} from this replica's history, one chunk
@@ -36,26 +44,32 @@ final class FetchService {
   }
 
   /** Ignores a request that arrives during an export; its sender repeats it. */
-  void onHistoryRequest(Envelope envelope, Message.HistoryRequest request, boolean isBehind) {
+  void onHistoryRequest(
+      Envelope envelope,
+      Message.HistoryRequest request,
+      HistoryCopy ownCopy,
+      ToLongFunction<LogEntry> getProposalMillis) {
     if (isExporting) {
       return;
     }
     isExporting = true;
     LogPosition successor = request.successor();
-    group
-        .log
-        .getWal()
-        .exportHistory(
-            successor.index(),
-            successor.term(),
-            group.host.chunkBytes,
-            chunk -> {
-              isExporting = false;
-              group.reply(
-                  envelope,
-                  new Message.HistoryResponse(
-                      successor, chunk, isBehind && chunk.entries().isEmpty()));
-            });
+    // The read sees the history as of now, so a copy that ends during it does not count.
+    HistoryCoverage coverage = ownCopy.getCoverage(successor.index());
+    Consumer<@Nullable HistoryChunk> respond =
+        chunk -> {
+          isExporting = false;
+          group.reply(
+              envelope,
+              chunk != null && chunk.entries().isEmpty()
+                  ? new HistoryResponse(successor, chunk, coverage)
+                  : new HistoryResponse(
+                      successor,
+                      Objects.requireNonNullElse(chunk, HistoryChunk.EMPTY),
+                      HistoryCoverage.UNKNOWN));
+        };
+    HistoryGap gap = new HistoryGap(successor.index(), successor.term());
+    group.log.getWal().exportHistory(gap, group.host.chunkBytes, getProposalMillis, respond);
   }
 
   /** Collects the requested commands up to the first that is absent, damaged or without inputs. */

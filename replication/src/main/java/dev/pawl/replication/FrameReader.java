@@ -7,6 +7,7 @@ import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
 import dev.pawl.replication.Message.FetchRequest;
 import dev.pawl.replication.Message.FetchResponse;
+import dev.pawl.replication.Message.HistoryCoverage;
 import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
@@ -183,8 +184,16 @@ final class FrameReader {
     if (previousIndex + entries.size() + 1 != successor.index()) {
       throw new MalformedDataException("history does not end before entry " + successor.index());
     }
+    if (!entries.isEmpty()) {
+      return new Message.HistoryResponse(
+          successor, new HistoryChunk(entries.reversed(), writeMillis), HistoryCoverage.UNKNOWN);
+    }
+    HistoryCoverage coverage =
+        writeMillis == FrameWriter.COMPLETE_HISTORY_MARK
+            ? HistoryCoverage.COMPLETE
+            : HistoryCoverage.UNKNOWN;
     return new Message.HistoryResponse(
-        successor, new HistoryChunk(entries.reversed(), writeMillis), isBehind);
+        successor, HistoryChunk.EMPTY, isBehind ? HistoryCoverage.BEHIND : coverage);
   }
 
   private FetchRequest readFetchRequest() {

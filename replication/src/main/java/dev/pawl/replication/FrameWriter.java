@@ -57,6 +57,9 @@ final class FrameWriter {
   static final int HISTORY_RESPONSE = 16;
   static final int FREE_SPACE_REPORT = 17;
 
+  /** In place of the time of an empty chunk of history. */
+  static final long COMPLETE_HISTORY_MARK = 1;
+
   private static final int HEADER_BYTES = 25;
 
   private final WireWriter fields = new WireWriter();
@@ -169,9 +172,11 @@ final class FrameWriter {
           request.successor().writeTo(fields.writeByte(HISTORY_REQUEST));
       case Message.HistoryResponse response -> {
         response.successor().writeTo(fields.writeByte(HISTORY_RESPONSE));
+        // An empty chunk has no time, and release 0.2.0 ignores the value in its place.
+        boolean isComplete = response.coverage() == Message.HistoryCoverage.COMPLETE;
         fields
-            .writeBoolean(response.isBehind())
-            .writeVarint(response.chunk().writeMillis())
+            .writeBoolean(response.coverage() == Message.HistoryCoverage.BEHIND)
+            .writeVarint(isComplete ? COMPLETE_HISTORY_MARK : response.chunk().writeMillis())
             .writeVarint(response.successor().index() - response.chunk().entries().size() - 1);
         writeEntries(response.chunk().entries().reversed());
       }

@@ -16,7 +16,6 @@ import dev.pawl.replication.Message.TimeoutNow;
 import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
-import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.SnapshotStore;
 import java.util.List;
 import java.util.Objects;
@@ -50,7 +49,7 @@ final class Group {
   final Election election;
   private final SnapshotReceiver snapshotReceiver;
   private final FetchService fetchService = new FetchService(this);
-  private HistoryCopy historyCopy = new HistoryCopy(this);
+  private HistoryCopy historyCopy;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable Applier applier;
@@ -59,7 +58,6 @@ final class Group {
   private int leaderId = Replica.NO_NODE;
   private int announcedLeaderId = Replica.NO_NODE;
   private long announcedTerm;
-  private long installedIndex;
   private Membership announcedMembership = Membership.EMPTY;
 
   /** False while the store is read or replaced, and once closed. Messages are then dropped. */
@@ -81,19 +79,13 @@ final class Group {
     recovery = new Recovery(this);
     election = new Election(this, host);
     snapshotReceiver = new SnapshotReceiver(this);
+    historyCopy = new HistoryCopy(this);
     recovery.applyDiskEvidence();
     load(false, () -> {});
   }
 
   long getTerm() {
     return log.getHardState().term();
-  }
-
-  /**
-   * Returns the base of a log that was empty when it was loaded, as after a snapshot, or else 0.
-   */
-  long getInstalledIndex() {
-    return installedIndex;
   }
 
   int getLeaderId() {
@@ -190,11 +182,7 @@ final class Group {
       case Message.FreeSpaceReport report ->
           host.peers.get(envelope.senderId()).freeBytes = report.freeBytes();
       case FetchRequest request -> fetchService.onRequest(envelope, request);
-      case Message.HistoryRequest request ->
-          fetchService.onHistoryRequest(
-              envelope,
-              request,
-              historyCopy.isBehind(request.successor().index(), envelope.senderId()));
+      case Message.HistoryRequest request -> onHistoryRequest(envelope, request);
       case Message.HistoryResponse response ->
           historyCopy.onResponse(envelope.senderId(), response);
       case VoteRequest request -> election.onVoteRequest(envelope, request);
@@ -349,11 +337,6 @@ final class Group {
     Objects.requireNonNull(applier).requestFlush();
   }
 
-  /** Returns {@code entry}, which is committed, as a replica that only applies it needs it. */
-  LogEntry omitInputs(LogEntry entry) {
-    return Objects.requireNonNull(applier).omitInputs(entry);
-  }
-
   void proposeMembership(Membership membership) {
     if (isServing()) {
       Objects.requireNonNull(applier).proposeMembership(membership);
@@ -382,7 +365,7 @@ final class Group {
     isRunning = false;
     follower = null;
     closeApplier();
-    historyCopy.finish();
+    historyCopy.close();
     historyCopy = new HistoryCopy(this);
     reportEvent(ReplicaEvent.SNAPSHOT_INSTALLED, "installs a snapshot from node " + leaderId);
     sink.commit(() -> load(true, onInstalled));
@@ -425,13 +408,14 @@ final class Group {
         leader != null && leader.needsSecondVoter(),
         host.walSyncer.getPendingNanos() >= host.maxStallNanos,
         historyCopy.isPending(),
-        isStuck());
+        isStuck(),
+        historyCopy.isRestoring());
   }
 
   void close() {
     stepDown();
     closeApplier();
-    historyCopy.finish();
+    historyCopy.close();
     snapshotReceiver.abort();
     log.getCache().clear();
     isRunning = false;
@@ -479,7 +463,6 @@ final class Group {
             return;
           }
           log.load(cut, isSnapshot);
-          installedIndex = log.getLastIndex() == log.getBaseIndex() ? log.getBaseIndex() : 0;
           if (cut.currentTerm() > getTerm()) {
             adoptTerm(cut.currentTerm());
           }
@@ -495,6 +478,16 @@ final class Group {
     }
     if (request.round() != RebuildPoll.ROUND || rebuildPoll.onPollRequest(envelope.senderId())) {
       recovery.onPollRequest(envelope, request);
+    }
+  }
+
+  private void onHistoryRequest(Envelope envelope, Message.HistoryRequest request) {
+    if (leader != null) {
+      leader.requestEntryAfter(request.successor().index() - 1);
+    }
+    if (applier != null) {
+      fetchService.onHistoryRequest(
+          envelope, request, historyCopy, applier.getProposalTimeReader());
     }
   }
 

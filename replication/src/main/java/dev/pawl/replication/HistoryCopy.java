@@ -1,226 +1,240 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.Message.HistoryCoverage;
 import dev.pawl.replication.Message.HistoryRequest;
 import dev.pawl.replication.Message.HistoryResponse;
+import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.HistoryChunk;
-import dev.pawl.storage.LogEntry;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
+import dev.pawl.storage.HistoryGap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the history that a replica's snapshots have skipped from the other replicas, newest chunk
- * first. It asks them in turn until it has a chunk with all inputs. A stored chunk is final, so the
- * copy is suspended while a missing source may have inputs that the others lack.
+ * Fills the gaps in a partition replica's history from the other replicas, newest chunk first. It
+ * repeats three steps: it finds the newest gap, gets a chunk in a {@link HistoryRound}, and stores
+ * that. It is complete when no gap is left, when a chunk exceeds the budgets of history, or when a
+ * round proves that nothing older exists. Any other outcome is retried, without a time limit.
  */
 final class HistoryCopy {
-  private static final int MAX_EMPTY_HEARTBEAT_COUNT = 10;
+  /** The requests, one election timeout apart, after which a round goes on to the next source. */
+  private static final int MAX_CONNECTED_ATTEMPT_COUNT = 10;
+
+  private static final int MAX_DISCONNECTED_ATTEMPT_COUNT = 2;
+  private static final long INCOMPLETE = -1;
 
   private final Group group;
+  private final HostContext host;
+
+  /** The result of the last search, or null before the first. */
+  private @Nullable HistoryGap gap;
+
+  private @Nullable HistoryRound round;
+  private int lastSourceId = Replica.NO_NODE;
+  private int remainingAttemptCount;
   private long retryNanos;
-  private long emptyHeartbeatCount;
 
-  /** The entry whose predecessors are copied next, or null before the first search for it. */
-  private @Nullable LogPosition successor;
+  /** The storage's count of damage at the start of the last search. */
+  private long searchedDamageCount;
 
-  /** Null unless the copy runs or is suspended. */
-  private @Nullable HistorySources sources;
+  /** That count when the copy was complete. Further damage starts it again. */
+  private long completedDamageCount = INCOMPLETE;
 
-  /** The entry at {@link #successor}, while a request for its predecessors is in flight. */
-  private @Nullable LogEntry requestedEntry;
-
-  private HistoryChunk chunk = HistoryChunk.EMPTY;
-  private boolean isSearching;
-  private boolean isSuspended;
-  private boolean isFinished;
+  private boolean isAwaitingStorage;
+  private boolean isClosed;
 
   HistoryCopy(Group group) {
     this.group = group;
-  }
-
-  /** A copy starts from an entry, so none is pending while an idle group's log stays empty. */
-  boolean isPending() {
-    return group.host.isHistoryCopyEnabled
-        && !isFinished
-        && (hasCommittedEntry() || emptyHeartbeatCount < MAX_EMPTY_HEARTBEAT_COUNT);
+    host = group.host;
   }
 
   /**
-   * Returns whether this replica may still get the entries before {@code index}. Two copies at one
-   * entry must not wait for each other, so there this one is behind only if it waits for a silent
-   * node, or if the requester is a new replica, for which no copy waits.
+   * Returns whether this replica may lack history that it has to keep. A volume that is short of
+   * space keeps none, and its copy continues once it has space again.
    */
-  boolean isBehind(long index, int requesterId) {
-    List<Integer> settledIds = group.demotionRules.getSettledVoters();
-    boolean isBehindAtSuccessor =
-        (isSuspended && sources != null && sources.hasSilentHolder())
-            || (settledIds.contains(group.host.nodeId) && !settledIds.contains(requesterId));
-    return index > group.log.getCommitIndex()
-        || (isPending()
-            && (successor == null
-                || index < successor.index()
-                || (index == successor.index() && isBehindAtSuccessor)));
+  boolean isPending() {
+    return host.isHistoryCopyEnabled
+        && group.id != ReplicaHost.CATALOG_GROUP_ID
+        && !isComplete()
+        && getWal().hasSpaceForHistory();
   }
 
-  private boolean hasCommittedEntry() {
-    return group.log.getCommitIndex() > group.getInstalledIndex();
+  /** See {@link ReplicaStatus#isRestoringHistory}. */
+  boolean isRestoring() {
+    return isPending()
+        && (group.log.getHardState().joinVersion() == 0
+            || !group.log.getMembership().isVoter(host.nodeId));
+  }
+
+  /**
+   * Returns what it means if this replica lacks the entries before {@code index}. Of several
+   * copies, the one with the newest gap waits for no other.
+   */
+  HistoryCoverage getCoverage(long index) {
+    if (index > group.log.getCommitIndex()
+        || (isPending() && (gap == null || index < gap.successorIndex()))) {
+      return HistoryCoverage.BEHIND;
+    }
+    return isComplete() && getWal().hasSpaceForHistory()
+        ? HistoryCoverage.COMPLETE
+        : HistoryCoverage.UNKNOWN;
   }
 
   void onHeartbeatInterval() {
-    if (sources != null) {
-      if (group.host.getNowNanos() >= retryNanos) {
-        onTimeout(sources);
-      }
-    } else if (!hasCommittedEntry()) {
-      emptyHeartbeatCount = group.recovery.isNormal() ? emptyHeartbeatCount + 1 : 0;
-    } else if (isPending()
-        && !isSearching
-        && (successor == null || group.host.runningHistoryCopy == null)
-        && group.recovery.isNormal()) {
-      isSearching = true;
-      group.log.getWal().findHistoryStart(this::onHistoryStart);
+    if (isAwaitingStorage || host.getNowNanos() < retryNanos) {
+      return;
     }
-  }
-
-  private void onTimeout(HistorySources sources) {
-    if (requestedEntry != null) {
-      sources.onTimeout();
-      requestOrImport(sources, requestedEntry);
-    } else if (isSuspended && sources.isWaitRequired()) {
-      sources.getMissingIds().forEach(this::sendRequest);
-    } else if (isSuspended) {
-      resetCopy();
+    if (round != null && gap != null) {
+      onTimeout(round, gap);
+    } else if (isPending()
+        && group.recovery.isNormal()
+        && group.log.getCommitIndex() > 0
+        && (gap == null || host.runningHistoryCopy == null)) {
+      findGap();
     }
   }
 
   void onResponse(int senderId, HistoryResponse response) {
-    Peer sender = group.host.peers.get(senderId);
+    Peer sender = host.peers.get(senderId);
+    boolean isLate = sender.hasHistoryTimedOut;
     sender.hasHistoryTimedOut = false;
-    if (response.isBehind()) {
-      sender.markHistoryMissing(group.host.getNowNanos());
-    } else {
-      sender.historyMissingSinceNanos = null;
-    }
-    if (sources == null || !response.successor().equals(successor)) {
+    if (gap == null || !response.successor().equals(getSuccessor(gap))) {
       return;
     }
-    if (isSuspended && (!response.isBehind() || sources.isSilent(senderId))) {
-      resetCopy();
-    } else if (requestedEntry != null && senderId == sources.getCurrentId()) {
-      if (!response.chunk().entries().isEmpty()) {
-        HistoryChunk received = correctWriteTime(senderId, response.chunk());
-        chunk = chunk.entries().isEmpty() ? received : mergeInputs(received);
-      }
-      sources.onResponse(response.isBehind());
-      requestOrImport(sources, requestedEntry);
+    boolean hasEntries = !response.chunk().entries().isEmpty();
+    if (round != null && senderId == round.getSourceId()) {
+      lastSourceId = hasEntries ? senderId : lastSourceId;
+      round.addAnswer(correctWriteTime(senderId, response.chunk()), response.coverage());
+      continueRound(round, gap);
+    } else if (isLate && hasEntries) {
+      // This source may keep a longer history than the one that has ended the copy.
+      completedDamageCount = INCOMPLETE;
     }
   }
 
-  void finish() {
-    isFinished = true;
-    resetCopy();
+  void close() {
+    isClosed = true;
+    round = null;
+    gap = null;
+    releaseTurn();
   }
 
-  /** Unless the copy is finished, a later heartbeat starts it again at the newest gap. */
-  private void resetCopy() {
-    sources = null;
-    requestedEntry = null;
-    isSuspended = false;
+  private boolean isComplete() {
+    return completedDamageCount == getWal().getDamageCount();
+  }
+
+  private GroupLog getWal() {
+    return group.log.getWal();
+  }
+
+  private void findGap() {
+    isAwaitingStorage = true;
+    searchedDamageCount = getWal().getDamageCount();
+    long commitIndex = group.log.getCommitIndex();
+    getWal().findHistoryGap(found -> onGapFound(found, commitIndex));
+  }
+
+  private void onGapFound(@Nullable HistoryGap found, long commitIndex) {
+    isAwaitingStorage = false;
+    if (isClosed) {
+      return;
+    }
+    gap = found;
+    if (found == null) {
+      markComplete();
+    } else if (found.successorIndex() > commitIndex) {
+      requestSuccessor(found);
+      scheduleRetry(host.heartbeatIntervalNanos);
+    } else if (host.runningHistoryCopy == null || equals(host.runningHistoryCopy)) {
+      host.runningHistoryCopy = this;
+      round = new HistoryRound(group, lastSourceId);
+      continueRound(round, found);
+    }
+  }
+
+  /** A request names the entry after the gap, which an idle group appends only when asked. */
+  private void requestSuccessor(HistoryGap found) {
+    Leader leader = group.getLeader();
+    if (leader != null) {
+      leader.requestEntryAfter(found.successorIndex() - 1);
+      group.activate();
+    } else if (group.getLeaderId() != Replica.NO_NODE) {
+      sendRequest(group.getLeaderId(), found);
+    }
+  }
+
+  private void continueRound(HistoryRound current, HistoryGap requested) {
+    if (current.getSourceId() != Replica.NO_NODE) {
+      Peer source = host.peers.get(current.getSourceId());
+      remainingAttemptCount =
+          source.isConnected ? MAX_CONNECTED_ATTEMPT_COUNT : MAX_DISCONNECTED_ATTEMPT_COUNT;
+      sendAttempt(current.getSourceId(), requested);
+      return;
+    }
+    round = null;
+    HistoryChunk chunk = current.getChunkToStore();
+    if (!chunk.entries().isEmpty()) {
+      isAwaitingStorage = true;
+      getWal().importHistory(requested, chunk, this::onImported);
+    } else if (current.isHistoryExhausted()) {
+      markComplete();
+    } else {
+      scheduleRetry(host.electionTimeoutNanos);
+    }
+  }
+
+  /** A source that has timed out before gets one short attempt, since other copies wait. */
+  private void sendAttempt(int sourceId, HistoryGap requested) {
+    boolean hasTimedOut = host.peers.get(sourceId).hasHistoryTimedOut;
+    remainingAttemptCount = hasTimedOut ? 0 : remainingAttemptCount - 1;
+    retryNanos =
+        host.getNowNanos()
+            + (hasTimedOut ? host.heartbeatIntervalNanos : host.electionTimeoutNanos);
+    sendRequest(sourceId, requested);
+  }
+
+  private void sendRequest(int sourceId, HistoryGap requested) {
+    group.send(sourceId, Envelope.UNKNOWN_BOOT, new HistoryRequest(getSuccessor(requested)));
+  }
+
+  private void onTimeout(HistoryRound current, HistoryGap requested) {
+    if (remainingAttemptCount > 0) {
+      sendAttempt(current.getSourceId(), requested);
+    } else {
+      host.peers.get(current.getSourceId()).hasHistoryTimedOut = true;
+      current.skipSource();
+      continueRound(current, requested);
+    }
+  }
+
+  private void onImported(HistoryGap.ImportResult result) {
+    isAwaitingStorage = false;
+    if (isClosed) {
+      return;
+    }
+    switch (result) {
+      case STORED -> findGap();
+      case OVER_BUDGET -> markComplete();
+      case FAILED -> scheduleRetry(host.electionTimeoutNanos);
+    }
+  }
+
+  private void markComplete() {
+    completedDamageCount = searchedDamageCount;
+    releaseTurn();
+  }
+
+  private void scheduleRetry(long delayNanos) {
+    retryNanos = host.getNowNanos() + delayNanos;
     releaseTurn();
   }
 
   private void releaseTurn() {
-    if (equals(group.host.runningHistoryCopy)) {
-      group.host.runningHistoryCopy = null;
+    if (equals(host.runningHistoryCopy)) {
+      host.runningHistoryCopy = null;
     }
   }
 
-  private void onHistoryStart(@Nullable LogEntry oldest) {
-    isSearching = false;
-    if (oldest == null) {
-      finish();
-      return;
-    }
-    successor = new LogPosition(oldest.term(), oldest.index());
-    if (group.host.runningHistoryCopy == null && !isFinished) {
-      group.host.runningHistoryCopy = this;
-      sources = new HistorySources(group);
-      requestOrImport(sources, oldest);
-    }
-  }
-
-  private void requestOrImport(HistorySources sources, LogEntry oldest) {
-    List<LogEntry> entries = chunk.entries();
-    boolean isComplete = !entries.isEmpty() && entries.stream().noneMatch(HistoryCopy::lacksInputs);
-    if (!isComplete && sources.hasCurrent()) {
-      requestedEntry = oldest;
-      sendRequest(sources.getCurrentId());
-      return;
-    }
-    requestedEntry = null;
-    boolean isWaitRequired = !isComplete && sources.isWaitRequired();
-    // A source that lacks the successor may have the older inputs, so they get a new request.
-    if (isWaitRequired || (!entries.isEmpty() && !lacksInputs(entries.getFirst()))) {
-      entries = truncateAtMissingInputs(entries);
-    }
-    HistoryChunk imported = new HistoryChunk(entries, chunk.writeMillis());
-    chunk = HistoryChunk.EMPTY;
-    if (!entries.isEmpty()) {
-      group
-          .log
-          .getWal()
-          .importHistory(
-              oldest,
-              imported,
-              isStored -> {
-                if (isStored && !isFinished) {
-                  group.log.getWal().findHistoryStart(next -> continueCopy(oldest, next));
-                } else {
-                  finish();
-                }
-              });
-    } else if (isWaitRequired) {
-      isSuspended = true;
-      releaseTurn();
-    } else {
-      finish();
-    }
-  }
-
-  /**
-   * Keeps the first entry without inputs if this replica's log has it, since a gap closes only when
-   * a chunk overlaps the older log. A read of that entry prefers the log's copy.
-   */
-  private List<LogEntry> truncateAtMissingInputs(List<LogEntry> entries) {
-    for (int index = 0; index < entries.size(); index++) {
-      LogEntry entry = entries.get(index);
-      if (lacksInputs(entry)) {
-        boolean closesGap = group.log.getWal().hasEntry(entry.index(), entry.term());
-        return List.copyOf(entries.subList(0, closesGap ? index + 1 : index));
-      }
-    }
-    return entries;
-  }
-
-  private void sendRequest(int sourceId) {
-    retryNanos = group.host.getNowNanos() + group.host.electionTimeoutNanos;
-    group.send(
-        sourceId, Envelope.UNKNOWN_BOOT, new HistoryRequest(Objects.requireNonNull(successor)));
-  }
-
-  /**
-   * Continues at the newest remaining gap, so that entries which this replica has are not stored
-   * twice. If {@code next} does not precede {@code previous}, the imported chunk has expired.
-   */
-  private void continueCopy(LogEntry previous, @Nullable LogEntry next) {
-    if (next == null || next.index() >= previous.index() || sources == null) {
-      finish();
-    } else {
-      successor = new LogPosition(next.term(), next.index());
-      sources.startChunk();
-      requestOrImport(sources, next);
-    }
+  private static LogPosition getSuccessor(HistoryGap gap) {
+    return new LogPosition(gap.successorTerm(), gap.successorIndex());
   }
 
   /**
@@ -228,32 +242,18 @@ final class HistoryCopy {
    * is dated in that source's future was written before its clock went back, and keeps its time.
    */
   private HistoryChunk correctWriteTime(int sourceId, HistoryChunk received) {
-    Peers peers = group.host.peers;
+    Peers peers = host.peers;
     long sourceMillis = peers.findEpochMillis(sourceId).orElse(Long.MIN_VALUE);
-    if (received.writeMillis() > sourceMillis) {
+    if (received.entries().isEmpty() || received.writeMillis() > sourceMillis) {
       return received;
     }
-    long leaderMillis = group.host.scheduler.getEpochMillis();
+    long leaderMillis = host.scheduler.getEpochMillis();
     if (group.getLeader() == null && group.getLeaderId() != Replica.NO_NODE) {
       leaderMillis = peers.findEpochMillis(group.getLeaderId()).orElse(leaderMillis);
     }
     long lagMillis = leaderMillis - sourceMillis;
-    return lagMillis > group.host.config.maxClockSkewMillis()
+    return lagMillis > host.config.maxClockSkewMillis()
         ? new HistoryChunk(received.entries(), received.writeMillis() + lagMillis)
         : received;
-  }
-
-  /** Returns the entries that both chunks have, each with its inputs if either has those. */
-  private HistoryChunk mergeInputs(HistoryChunk other) {
-    List<LogEntry> merged = new ArrayList<>();
-    for (int index = 0; index < Math.min(chunk.entries().size(), other.entries().size()); index++) {
-      LogEntry entry = chunk.entries().get(index);
-      merged.add(lacksInputs(entry) ? other.entries().get(index) : entry);
-    }
-    return new HistoryChunk(merged, Math.min(chunk.writeMillis(), other.writeMillis()));
-  }
-
-  private static boolean lacksInputs(LogEntry entry) {
-    return entry.type() == LogEntry.COMMAND_WITHOUT_INPUTS;
   }
 }

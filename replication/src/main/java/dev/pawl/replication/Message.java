@@ -132,8 +132,18 @@ sealed interface Message {
   /** Asks any replica for the history that precedes {@code successor}. */
   record HistoryRequest(LogPosition successor) implements Message {}
 
-  /** {@code isBehind} means that the sender lacks that history, but may still get it. */
-  record HistoryResponse(LogPosition successor, HistoryChunk chunk, boolean isBehind)
+  /** What an empty {@link HistoryResponse} says about the requested history. */
+  enum HistoryCoverage {
+    /** The sender may still get it. */
+    BEHIND,
+    /** The sender cannot tell whether it exists. Release 0.2.0 never claims more. */
+    UNKNOWN,
+    /** The sender's history has no gap, so the requested part has expired. */
+    COMPLETE
+  }
+
+  /** {@code coverage} is {@link HistoryCoverage#UNKNOWN} unless {@code chunk} is empty. */
+  record HistoryResponse(LogPosition successor, HistoryChunk chunk, HistoryCoverage coverage)
       implements Message {}
 
   /** The leader hands over: the receiver campaigns at once, without a pre-vote. */

@@ -1,7 +1,5 @@
 package dev.pawl.replication;
 
-import org.jspecify.annotations.Nullable;
-
 /** What a host knows about another node, across all groups. */
 final class Peer {
   final int nodeId;
@@ -21,9 +19,6 @@ final class Peer {
 
   /** Whether a {@link HistoryCopy} has timed out on the node, which has sent no history since. */
   boolean hasHistoryTimedOut;
-
-  /** The {@link Scheduler} time since which the node was silent or behind in every such copy. */
-  @Nullable Long historyMissingSinceNanos;
 
   /** How long the node's last frame waited in {@link DeferredFrames}. */
   long frameAgeNanos;
@@ -68,11 +63,5 @@ final class Peer {
 
   Peer(int nodeId) {
     this.nodeId = nodeId;
-  }
-
-  void markHistoryMissing(long nowNanos) {
-    if (historyMissingSinceNanos == null) {
-      historyMissingSinceNanos = nowNanos;
-    }
   }
 }

@@ -20,6 +20,8 @@ import java.util.List;
  * @param needsSecondVoter whether it leads a partition that an accepted loss has left with one
  *     voter
  * @param isCopyingHistory whether it may still lack history that its peers have
+ * @param isRestoringHistory the same, unless a move has made it a voter: the former replica then
+ *     stays until the copy is complete
  * @param isDiskStalled whether a sync of its loop has been pending for five election timeouts
  * @param isStuck see {@link StateMachine#isStuck}
  */
@@ -44,7 +46,8 @@ public record ReplicaStatus(
     boolean needsSecondVoter,
     boolean isDiskStalled,
     boolean isCopyingHistory,
-    boolean isStuck) {
+    boolean isStuck,
+    boolean isRestoringHistory) {
 
   /** Returns the newest history epoch of which the replica has heard. */
   public long getHistoryEpoch() {

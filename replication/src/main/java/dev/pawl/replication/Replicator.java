@@ -301,7 +301,7 @@ final class Replicator {
       startSnapshot(false);
     } else if (needsHistoryCopy() && canServeWithoutEmptyFollowers()) {
       return; // The follower rejects each heartbeat, until one arrives after this term's commit.
-    } else if (index < log.getBaseIndex() || needsSnapshotBeforeCommit()) {
+    } else if (index < log.getBaseIndex()) {
       startSnapshot(false);
     } else {
       startProbe(index + 1);
@@ -310,25 +310,14 @@ final class Replicator {
 
   /**
    * Returns whether the follower is empty, and needs a snapshot that covers all earlier terms.
-   * Their entries may lack inputs, which only a {@link HistoryCopy} gets from the other replicas.
+   * Their leaders may have run release 0.2.0 and omitted inputs, which only a {@link HistoryCopy}
+   * gets from the other replicas.
    */
   private boolean needsHistoryCopy() {
     return isEmpty
         && host.isHistoryCopyEnabled
         && group.id != ReplicaHost.CATALOG_GROUP_ID
         && (log.getBaseIndex() > 0 || log.getPosition(1).term() != group.getTerm());
-  }
-
-  /**
-   * Returns whether a leader that does not serve yet sends an empty follower its committed state.
-   * That covers the entries that arrived without inputs, unless this replica has restarted since.
-   */
-  private boolean needsSnapshotBeforeCommit() {
-    return needsHistoryCopy()
-        && !group.isServing()
-        && !isPaused
-        && log.getCommitIndex() > 0
-        && !Objects.requireNonNull(group.getLeader()).isSuspended();
   }
 
   /**
@@ -399,13 +388,8 @@ final class Replicator {
     isProbing = false;
     log.startRetention(nodeId);
     long minTerm = needsHistoryCopy() && group.isServing() && !isPaused ? group.getTerm() : 0;
-    long minIndex = needsSnapshotBeforeCommit() ? log.getCommitIndex() : 0;
-    if (minIndex > log.getStoredCut().position().index()) {
-      // A flush of uncommitted entries would wait for this follower.
-      group.discardSpeculativeState();
-    }
     snapshotSender =
-        new SnapshotSender(group, this::send, isForced, isPaused && !isForced, minTerm, minIndex);
+        new SnapshotSender(group, this::send, isForced, isPaused && !isForced, minTerm);
     group.activate();
   }
 
@@ -427,8 +411,8 @@ final class Replicator {
       if (entry == null) {
         break;
       }
-      entries.add(mayOmitInputs(index) ? group.omitInputs(entry) : entry);
-      sizeBytes += EntryCache.getSizeBytes(entries.getLast());
+      entries.add(entry);
+      sizeBytes += EntryCache.getSizeBytes(entry);
     }
     if (entries.isEmpty()) {
       return false;
@@ -454,23 +438,6 @@ final class Replicator {
     if (newBytes > 0 && (snapshotSender != null || (!isProbing && isThrottled()))) {
       host.catchUpThrottle.releaseBytes(newBytes + newBytes / 4);
     }
-  }
-
-  /**
-   * Uncommitted entries are always sent whole, so the majority that commits an entry has its
-   * inputs. A recovering follower gets them anyway: it may be replacing one of those copies. But it
-   * has never held one of an entry that the two other replicas committed after its demotion.
-   *
-   * <p>The majority of an earlier or a changing membership may include a voter that leaves. Its
-   * successor needs those inputs from whichever replica leads, so every follower gets them.
-   */
-  private boolean mayOmitInputs(long index) {
-    Membership membership = log.getMembership();
-    return index <= log.getCommitIndex()
-        && index > log.getMembershipIndex()
-        && membership.learners().isEmpty()
-        && !membership.isJoint()
-        && ((isNormal && membership.voters().size() > 2) || membership.demoted().contains(nodeId));
   }
 
   private void sendAppend(List<LogEntry> entries, long confirmationRound) {

@@ -17,7 +17,7 @@ final class SnapshotSender {
   /** A follower with a hung disk releases its transfer permit after this many repetitions. */
   private static final int MAX_RESEND_COUNT = 10;
 
-  /** How long a transfer waits for a flush that reaches {@link #minTerm} and {@link #minIndex}. */
+  /** How long a transfer waits for a flush that reaches {@link #minTerm}. */
   private static final long MIN_TERM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Group group;
@@ -27,7 +27,6 @@ final class SnapshotSender {
   private final boolean isForced;
   private final boolean isShrinking;
   private final long minTerm;
-  private final long minIndex;
   private long minTermDeadlineNanos;
   private boolean hasPermit;
 
@@ -49,9 +48,7 @@ final class SnapshotSender {
       Consumer<Message> follower,
       boolean isForced,
       boolean isShrinking,
-      long minTerm,
-      long minIndex) {
-    this.minIndex = minIndex;
+      long minTerm) {
     this.minTerm = minTerm;
     this.group = group;
     this.follower = follower;
@@ -136,14 +133,8 @@ final class SnapshotSender {
       }
       requestFlush();
     }
-    boolean hasMinIndex = cut.position().index() >= minIndex;
-    if (!hasMinIndex) {
-      // An earlier flush may have preceded the application of that entry.
-      group.requestFlush();
-    }
     return !cut.hasReferences()
-        && ((cut.position().term() >= minTerm && hasMinIndex)
-            || host.getNowNanos() >= minTermDeadlineNanos)
+        && (cut.position().term() >= minTerm || host.getNowNanos() >= minTermDeadlineNanos)
         && (cut.position().index() >= flushIndex || hasTimedOut);
   }
 

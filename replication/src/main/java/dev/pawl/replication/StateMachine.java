@@ -60,11 +60,11 @@ public interface StateMachine {
   }
 
   /**
-   * Returns where a command's inputs start: the suffix that only replay reads. Once the command is
-   * committed, a follower may receive and apply the bytes before that alone.
+   * Returns the epoch time at which a command was proposed, or {@link Long#MAX_VALUE} if it does
+   * not say. Any thread may call it, also after this object is closed.
    */
-  default int getInputsOffset(byte[] payload) {
-    return payload.length;
+  default long getProposalMillis(byte[] payload) {
+    return Long.MAX_VALUE;
   }
 
   /**

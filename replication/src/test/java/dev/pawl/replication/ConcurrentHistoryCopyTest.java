@@ -101,6 +101,7 @@ class ConcurrentHistoryCopyTest {
       node.restart();
       node.getHost().setHistoryCopyEnabled(true);
     }
+    cluster.network.setInputsOmitted(true);
     cluster.bootstrap(GROUP, cluster.getNodes().subList(0, 3));
     cluster.runFor(2_000);
     return cluster;

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * The invariants of one group, checked against what all its state machines observe. All epochs
@@ -30,9 +31,9 @@ final class GroupChecker {
   private long confirmedReadCount;
   private long unknownOutcomeCount;
 
-  GroupChecker(int groupId) {
+  GroupChecker(int groupId, LongSupplier epochMillis) {
     this.groupId = groupId;
-    inputs = new InputChecker(groupId);
+    inputs = new InputChecker(groupId, epochMillis);
   }
 
   /** Returns the number of commands up to the last one that any client saw in the newest epoch. */

@@ -4,6 +4,7 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -176,8 +177,19 @@ final class HashChainMachine implements StateMachine {
   }
 
   @Override
-  public int getInputsOffset(byte[] payload) {
-    return payload.length - Long.BYTES;
+  public long getProposalMillis(byte[] payload) {
+    return checker.inputs.getProposalMillis(payload);
+  }
+
+  static LogEntry omitInputs(LogEntry entry) {
+    byte[] payload = entry.payload();
+    return entry.type() != LogEntry.COMMAND
+        ? entry
+        : new LogEntry(
+            entry.index(),
+            entry.term(),
+            LogEntry.COMMAND_WITHOUT_INPUTS,
+            Arrays.copyOf(payload, payload.length - Long.BYTES));
   }
 
   @Override

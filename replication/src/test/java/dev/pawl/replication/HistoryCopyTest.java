@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Copies of a history in which the deferred follower lacks inputs, as release 0.2.0 wrote it. */
 class HistoryCopyTest {
   @Test
   void historyExpiresOnARestartedNodeWhoseClockIsSlightlyAhead() {
@@ -143,82 +143,6 @@ class HistoryCopyTest {
       assertThat(cluster.getNode(3).readEntry(GROUP, index).type())
           .isNotEqualTo(LogEntry.COMMAND_WITHOUT_INPUTS);
     }
-  }
-
-  private enum LeaderState {
-    FORMER_FOLLOWER,
-    WITH_UNCOMMITTED_ENTRY,
-    RESTARTED
-  }
-
-  @Test
-  void replacedDiskThatItsLeaderNeedsToCommitGetsTheInputsOfADemotedPeer() {
-    checkDiskReplacementBesideADemotedPeer(LeaderState.FORMER_FOLLOWER);
-  }
-
-  @Test
-  void leaderWithAnUncommittedEntrySendsAReplacedDiskItsCommittedState() {
-    checkDiskReplacementBesideADemotedPeer(LeaderState.WITH_UNCOMMITTED_ENTRY);
-  }
-
-  @Test
-  @ExpectedFailure(value = "core10/02", message = "entry on the replaced disk")
-  void replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer() {
-    checkDiskReplacementBesideADemotedPeer(LeaderState.RESTARTED);
-  }
-
-  private static void checkDiskReplacementBesideADemotedPeer(LeaderState leaderState) {
-    TestCluster cluster = createCluster();
-    List<TestNode> voters = cluster.getNodes().subList(0, 3);
-    List<Integer> voterIds = TestCluster.getIds(voters);
-    TestPlacement placement = new TestPlacement(GROUP, voterIds, voterIds, 0);
-    for (TestNode voter : voters) {
-      placement.applyTo(voter, voterIds, true);
-      voter.getHost().setDemotionEnabled(true);
-    }
-    cluster.runFor(2_000);
-    boolean isFlushBlocked = leaderState != LeaderState.FORMER_FOLLOWER;
-    voters.forEach(voter -> voter.getMachine(GROUP).setFlushBlocked(isFlushBlocked));
-    cluster.commitCommands(30);
-    cluster.runFor(300);
-    TestNode rebuilt = cluster.waitForLeader();
-    long index = rebuilt.getStatus(GROUP).commitIndex();
-    TestNode deferred = findDeferredNode(cluster, index);
-    TestNode source = cluster.getNode(6 - rebuilt.id - deferred.id);
-    source.kill();
-    cluster.runFor(5_000);
-    if (leaderState == LeaderState.WITH_UNCOMMITTED_ENTRY) {
-      rebuilt.getHost().transferLeadership(GROUP, deferred.id);
-      cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
-      cluster.network.isolate(rebuilt);
-      cluster.submit(GROUP, HashChainMachine::write);
-      cluster.runFor(2_000);
-      deferred.getMachine(GROUP).setFlushBlocked(false);
-      cluster.network.heal();
-    }
-
-    rebuilt.loseDisk(GROUP);
-    if (leaderState == LeaderState.RESTARTED) {
-      // The election then needs the demoted replica, which takes no part in commits.
-      deferred.restart();
-      source.start();
-      for (TestNode voter : voters) {
-        placement.applyTo(voter, voterIds, true);
-        voter.getHost().setHistoryCopyEnabled(true);
-      }
-    } else {
-      rebuilt.getHost().setHistoryCopyEnabled(true);
-      cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
-      source.start();
-      source.getHost().setHistoryCopyEnabled(true);
-    }
-    cluster.runFor(10_000);
-
-    assertThat(source.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
-    assertThat(rebuilt.getStatus(GROUP).isCopyingHistory()).isFalse();
-    assertThat(rebuilt.readEntry(GROUP, index).type())
-        .as("entry on the replaced disk")
-        .isEqualTo(LogEntry.COMMAND);
   }
 
   @Test
@@ -382,9 +306,8 @@ class HistoryCopyTest {
     cluster.runFor(10_000);
 
     List<TestNode> voters = List.of(rebuilt, deferred, added);
-    cluster.startMove(voters, 1);
-    voters.forEach(voter -> voter.getHost().setSettledVoters(GROUP, List.of(1, 2, 3)));
-    cluster.runFor(20_000);
+    cluster.startMove(voters, List.of(source.id), 1);
+    cluster.runFor(70_000);
     cluster.network.heal();
     source.restart();
 
@@ -448,7 +371,6 @@ class HistoryCopyTest {
   }
 
   @Test
-  @ExpectedFailure(value = "core8/01", message = "entry on the new replica")
   void moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute() {
     TestCluster cluster = createCluster();
     cluster.runFor(2_000);
@@ -519,6 +441,7 @@ class HistoryCopyTest {
       node.restart();
       node.getHost().setHistoryCopyEnabled(true);
     }
+    cluster.network.setInputsOmitted(true);
     cluster.bootstrap(GROUP, cluster.getNodes().subList(0, 3));
     return cluster;
   }

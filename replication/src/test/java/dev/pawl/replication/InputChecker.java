@@ -1,11 +1,13 @@
 package dev.pawl.replication;
 
 import dev.pawl.storage.LogEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Checks that each acknowledged input of one group stays on two disks, unless those are lost. */
 final class InputChecker {
@@ -15,14 +17,23 @@ final class InputChecker {
   private final int groupId;
   private final List<Proposal> acknowledgedProposals = new ArrayList<>();
   private final Map<Integer, Long> lastLostNumberByNodeId = new HashMap<>();
+  private final Map<ByteBuffer, Long> proposalMillisByPayload = new HashMap<>();
+  private final LongSupplier epochMillis;
   private long proposalCount;
 
-  InputChecker(int groupId) {
+  InputChecker(int groupId, LongSupplier epochMillis) {
     this.groupId = groupId;
+    this.epochMillis = epochMillis;
   }
 
   Proposal createProposal(long index, byte[] payload) {
+    proposalMillisByPayload.put(ByteBuffer.wrap(payload), epochMillis.getAsLong());
     return new Proposal(++proposalCount, index, payload);
+  }
+
+  /** Stands in for the time in a command's header. */
+  long getProposalMillis(byte[] payload) {
+    return proposalMillisByPayload.getOrDefault(ByteBuffer.wrap(payload), Long.MAX_VALUE);
   }
 
   void onAcknowledged(Proposal proposal) {

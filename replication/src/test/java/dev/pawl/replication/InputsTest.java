@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Where the inputs of commands are stored, and how a leader gets those that it lacks. */
+/**
+ * Which follower is deferred, and how a leader gets the inputs that it lacks. The network omits
+ * inputs as release 0.2.0 did, which also shows which entries have arrived after their commit.
+ */
 class InputsTest {
   private static final int ENTRY_COUNT = 30;
 
@@ -25,6 +28,7 @@ class InputsTest {
 
   @BeforeEach
   void findDeferredFollower() {
+    cluster.network.setInputsOmitted(true);
     cluster.commitCommands(ENTRY_COUNT);
     cluster.runFor(300);
     boolean isSecondDeferred = countWholeEntries(cluster.getNode(2)) == 0;
@@ -33,7 +37,17 @@ class InputsTest {
   }
 
   @Test
-  void twoReplicasStoreInputsAndAllApplyTheCommands() {
+  void everyReplicaStoresEveryInput() {
+    cluster.network.setInputsOmitted(false);
+
+    cluster.commitCommands(ENTRY_COUNT);
+    cluster.runFor(300);
+
+    assertThat(cluster.getNodes()).allMatch(node -> countWholeEntries(node) == ENTRY_COUNT);
+  }
+
+  @Test
+  void deferredFollowerGetsOnlyCommittedEntriesAndAppliesThemWithoutInputs() {
     assertThat(countWholeEntries(leader)).isEqualTo(ENTRY_COUNT);
     assertThat(countWholeEntries(immediate)).isEqualTo(ENTRY_COUNT);
     assertThat(countWholeEntries(deferred)).isZero();
@@ -71,7 +85,7 @@ class InputsTest {
   }
 
   @Test
-  void equallySlowDisksGetNoThirdCopy() {
+  void equallySlowDisksDoNotEndTheDeferral() {
     cluster.getNodes().forEach(node -> node.disk.setHung(true));
     cluster.submit(GROUP, HashChainMachine::write);
     cluster.runFor(80);
@@ -105,7 +119,8 @@ class InputsTest {
   }
 
   @Test
-  void demotedReplicaCatchesUpWithoutInputs() {
+  void demotedReplicaCatchesUpWithInputs() {
+    cluster.network.setInputsOmitted(false);
     immediate.kill();
     cluster.runFor(3_000);
     cluster.commitCommands(3);
@@ -114,7 +129,7 @@ class InputsTest {
     immediate.start();
     cluster.waitUntil("the replica has recovered", () -> immediate.isNormal(GROUP));
 
-    assertThat(immediate.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND_WITHOUT_INPUTS);
+    assertThat(immediate.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
     assertThat(deferred.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
   }
 

@@ -84,7 +84,8 @@ final class TestCluster {
   }
 
   GroupChecker getChecker(int groupId) {
-    return checkersByGroupId.computeIfAbsent(groupId, GroupChecker::new);
+    return checkersByGroupId.computeIfAbsent(
+        groupId, id -> new GroupChecker(id, events::getEpochMillis));
   }
 
   /**
@@ -111,13 +112,17 @@ final class TestCluster {
 
   /** Opens {@link #GROUP} on the new voters, and gives every running replica the target. */
   void startMove(List<TestNode> voters, long version) {
+    startMove(voters, List.of(), version);
+  }
+
+  void startMove(List<TestNode> voters, List<Integer> learnerIds, long version) {
     voters.stream()
         .filter(TestNode::isUp)
         .forEach(node -> node.getHost().joinGroup(GROUP, version));
     nodes.stream()
         .filter(node -> node.hasGroup(GROUP))
         .forEach(
-            node -> node.getHost().setTargetMembership(GROUP, getIds(voters), List.of(), version));
+            node -> node.getHost().setTargetMembership(GROUP, getIds(voters), learnerIds, version));
   }
 
   void move(List<TestNode> voters, long version) {

@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ final class TestNetwork {
   private final List<Transit> heldMessages = new ArrayList<>();
   private Predicate<Transit> holdFilter;
   private double faultProbability;
+  private boolean omitsInputs;
   private long frameCount;
   private long byteCount;
 
@@ -68,6 +70,11 @@ final class TestNetwork {
   /** Sets how often a frame is lost, and how often it arrives up to seconds late, or again. */
   void setFaultProbability(double faultProbability) {
     this.faultProbability = faultProbability;
+  }
+
+  /** Sets whether normal followers get committed entries without inputs, as in release 0.2.0. */
+  void setInputsOmitted(boolean isOmitted) {
+    omitsInputs = isOmitted;
   }
 
   void cutLink(TestNode sender, TestNode receiver) {
@@ -117,7 +124,8 @@ final class TestNetwork {
     }
   }
 
-  void send(int senderId, int receiverId, byte[] frame) {
+  void send(int senderId, int receiverId, byte[] sentFrame) {
+    byte[] frame = omitsInputs ? omitInputs(FrameReader.decode(senderId, sentFrame)) : sentFrame;
     frameCount++;
     byteCount += frame.length;
     Link link = new Link(senderId, receiverId);
@@ -145,6 +153,41 @@ final class TestNetwork {
     if (cluster.random.nextDouble() >= faultProbability) {
       deliver(senderId, receiverId, frame, getOrderedDelayNanos(link));
     }
+  }
+
+  private static byte[] omitInputs(FrameReader.Frame frame) {
+    FrameWriter writer = new FrameWriter();
+    frame.envelopes().forEach(envelope -> writer.add(omitInputs(envelope)));
+    return writer.finish(
+        frame.epochMillis(),
+        frame.syncDelayMillis(),
+        frame.stallStatus(),
+        frame.loadPercent(),
+        frame.isStopping());
+  }
+
+  private static Envelope omitInputs(Envelope envelope) {
+    if (!(envelope.message() instanceof Message.Append append) || append.recoveryTarget() != null) {
+      return envelope;
+    }
+    List<LogEntry> entries =
+        append.entries().stream()
+            .map(it -> it.index() <= append.commitIndex() ? HashChainMachine.omitInputs(it) : it)
+            .toList();
+    return new Envelope(
+        envelope.senderId(),
+        envelope.groupId(),
+        envelope.term(),
+        envelope.senderBootId(),
+        envelope.receiverBootId(),
+        new Message.Append(
+            append.probeId(),
+            append.previous(),
+            append.commitIndex(),
+            append.confirmationRound(),
+            append.isResponseRequested(),
+            null,
+            entries));
   }
 
   private byte[] encode(Envelope envelope) {

@@ -2,6 +2,7 @@ package dev.pawl.storage;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,23 +85,31 @@ public interface GroupLog {
   /** Returns whether that entry was appended to this log. It may have expired since. */
   boolean hasEntry(long index, long term);
 
-  /**
-   * Passes the entry that follows the newest gap that a snapshot has left in the history, or null
-   * if there is no gap or that entry has expired.
-   */
-  void findHistoryStart(Consumer<@Nullable LogEntry> callback);
+  /** Passes the newest gap in the history, or null if none precedes a retained entry. */
+  void findHistoryGap(Consumer<@Nullable HistoryGap> callback);
+
+  /** Returns a number that rises whenever damage may have made a new gap. */
+  long getDamageCount();
+
+  /** Returns false while the volume is so full that history is deleted early. */
+  boolean hasSpaceForHistory();
 
   /**
-   * Reads about {@code maxBytes} of the history that precedes the entry with {@code index} and
-   * {@code term}. The chunk is empty if this log lacks that entry.
+   * Reads about {@code maxBytes} of the history that {@code gap} lacks. The chunk is empty if this
+   * log lacks the gap's successor or its predecessor, and null if either is unreadable.
+   *
+   * @param getProposalMillis returns when an entry was proposed, or {@link Long#MAX_VALUE}, on a
+   *     background thread. An entry that this replica wrote late is dated by that time.
    */
-  void exportHistory(long index, long term, int maxBytes, Consumer<HistoryChunk> callback);
+  void exportHistory(
+      HistoryGap gap,
+      int maxBytes,
+      ToLongFunction<LogEntry> getProposalMillis,
+      Consumer<@Nullable HistoryChunk> callback);
 
-  /**
-   * Durably adds {@code chunk}, which precedes {@code historyStart}, and passes whether it was
-   * within the budgets of history.
-   */
-  void importHistory(LogEntry historyStart, HistoryChunk chunk, Consumer<Boolean> callback);
+  /** Durably adds {@code chunk}, which ends just before the successor of {@code gap}. */
+  void importHistory(
+      HistoryGap gap, HistoryChunk chunk, Consumer<HistoryGap.ImportResult> callback);
 
   /** Receives history, newest entry first. */
   interface HistoryVisitor {

@@ -9,7 +9,10 @@ package dev.pawl.storage;
 public record LogEntry(long index, long term, byte type, byte[] payload) {
   public static final byte COMMAND = 0;
 
-  /** A committed command without its inputs: the end of its payload, which only replay reads. */
+  /**
+   * A committed command without its inputs: the end of its payload, which only replay reads. Only
+   * leaders of release 0.2.0 make these.
+   */
   public static final byte COMMAND_WITHOUT_INPUTS = 3;
 
   /** Returns whether a state machine applies this entry. */

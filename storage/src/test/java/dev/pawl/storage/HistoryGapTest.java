@@ -1,12 +1,24 @@
 package dev.pawl.storage;
 
+import static dev.pawl.storage.TestNode.describeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryGapTest {
+  private static final StorageConfig LONG_HISTORY =
+      SimulatedDisk.SMALL_CONFIG.withHistory(Duration.ofDays(1), 256 << 20);
+
   private final SimulatedNode source = new SimulatedNode(1);
   private final SimulatedNode node = new SimulatedNode(2);
 
@@ -24,29 +36,65 @@ class HistoryGapTest {
     node.appendEntries(1, 2, 1, 1000);
     node.syncLogs();
 
-    for (Optional<LogEntry> start = findStart(); start.isPresent(); start = findStart()) {
-      LogEntry successor = start.get();
-      HistoryChunk chunk =
-          source.awaitResult(
-              callback ->
-                  source
-                      .getLog(1)
-                      .exportHistory(
-                          successor.index(), successor.term(), entriesPerChunk * 1000, callback));
-      assertThat(
-              node.<Boolean>awaitResult(
-                  callback -> node.getLog(1).importHistory(successor, chunk, callback)))
-          .isTrue();
-      node.restart();
-      assertThat(node.readHistory(1, 16)).allMatch(it -> it.term() == (it.index() <= 3 ? 1 : 2));
-    }
+    fillGaps(
+        entriesPerChunk,
+        () -> {
+          node.restart();
+          assertThat(node.readHistory(1, 16))
+              .allMatch(it -> it.term() == (it.index() <= 3 ? 1 : 2));
+        });
 
     assertThat(node.readHistory(1, 16)).hasSize(16);
   }
 
-  private Optional<LogEntry> findStart() {
-    return node.awaitResult(
-        callback ->
-            node.getLog(1).findHistoryStart(it -> callback.accept(Optional.ofNullable(it))));
+  @Test
+  void snapshotThatNoEntryFollowsIsAGap() {
+    node.getLog(1).reset(9, 2);
+
+    assertThat(node.findHistoryGap(1)).contains(new HistoryGap(10, 0));
+  }
+
+  /** The node has entries 101 to 400 in its WAL, and has copied the others. */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void copyReplacesEachDamagedEntry(int seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    int entriesPerChunk = random.nextInt(1, 30);
+    List<SimulatedNode> nodes = List.of(source, node);
+    nodes.forEach(it -> it.getDisk().setConfig(LONG_HISTORY));
+    List<LogEntry> entries = source.appendEntries(1, 1, 400, 1000);
+    node.getLog(1).reset(100, 1);
+    node.appendEntries(1, 1, 300, 1000);
+    nodes.forEach(TestNode::syncLogs);
+    node.getLog(1).release(400);
+    fillGaps(random.nextInt(1, 30), () -> {});
+
+    random
+        .ints(0, 399)
+        .distinct()
+        .limit(random.nextInt(1, 5))
+        .forEach(offset -> node.flipBit("data/wal", entries.get(offset).payload()));
+    node.runFor(Duration.ofMinutes(3));
+    assertThat(node.findHistoryGap(1)).as("gap after the scrubber's pass").isPresent();
+    fillGaps(entriesPerChunk, () -> {});
+
+    assertThat(describeEntries(node.readHistory(1, 400))).isEqualTo(describeEntries(entries));
+    node.restart();
+    assertThat(describeEntries(node.readHistory(1, 400))).isEqualTo(describeEntries(entries));
+    assertThat(node.findHistoryGap(1)).isEmpty();
+  }
+
+  private static IntStream getSeeds() {
+    return IntStream.range(0, 25);
+  }
+
+  private void fillGaps(int entriesPerChunk, Runnable onImported) {
+    for (Optional<HistoryGap> gap = node.findHistoryGap(1);
+        gap.isPresent();
+        gap = node.findHistoryGap(1)) {
+      HistoryChunk chunk = source.exportHistory(1, gap.get(), entriesPerChunk * 1000);
+      assertThat(node.importHistory(1, gap.get(), chunk)).isEqualTo(HistoryGap.ImportResult.STORED);
+      onImported.run();
+    }
   }
 }

@@ -160,11 +160,8 @@ class LostFileTest {
     node.getLog(3).append(entries.getLast());
     node.syncLogs();
     for (LogEntry successor : entries.subList(1, 4).reversed()) {
-      HistoryChunk chunk =
-          source.awaitResult(
-              callback -> source.getLog(3).exportHistory(successor.index(), 1, 1, callback));
-      node.<Boolean>awaitResult(
-          callback -> node.getLog(3).importHistory(successor, chunk, callback));
+      HistoryGap gap = new HistoryGap(successor.index(), successor.term());
+      node.importHistory(3, gap, source.exportHistory(3, gap, 1));
     }
     node.restart();
     assertThat(node.readHistory(3, 4)).hasSize(4);

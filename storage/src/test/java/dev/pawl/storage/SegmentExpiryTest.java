@@ -114,9 +114,8 @@ class SegmentExpiryTest {
   @Test
   void clockThatIsAheadDeletesNoCopiedHistoryWhileThePeersDisagree() {
     node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
-    LogEntry successor = TestNode.createEntry(2, 1, 10);
     HistoryChunk chunk = exportFirstEntry();
-    node.<Boolean>awaitResult(callback -> node.getLog(1).importHistory(successor, chunk, callback));
+    node.importHistory(1, new HistoryGap(2, 1), chunk);
 
     node.setClockOffset(Duration.ofDays(2));
     for (int second = 0; second < 900; second++) {
@@ -130,11 +129,10 @@ class SegmentExpiryTest {
   @Test
   void historyThatIsCopiedWhileTheClockIsAheadExpiresOnTime() {
     node.getDisk().setConfig(CONFIG.withHistory(Duration.ofMinutes(2), CONFIG.historyBytes()));
-    LogEntry successor = TestNode.createEntry(2, 1, 10);
     HistoryChunk chunk = exportFirstEntry();
 
     node.setClockOffset(Duration.ofDays(30));
-    node.<Boolean>awaitResult(callback -> node.getLog(1).importHistory(successor, chunk, callback));
+    node.importHistory(1, new HistoryGap(2, 1), chunk);
     assertThat(node.listFiles("data/wal", ".history")).hasSize(1);
     node.setClockOffset(Duration.ZERO);
     node.runFor(Duration.ofMinutes(3));
@@ -143,7 +141,7 @@ class SegmentExpiryTest {
   }
 
   private HistoryChunk exportFirstEntry() {
-    return node.awaitResult(callback -> node.getLog(1).exportHistory(2, 1, 1, callback));
+    return node.exportHistory(1, new HistoryGap(2, 1), 1);
   }
 
   private void setFutureModificationTimes() throws IOException {

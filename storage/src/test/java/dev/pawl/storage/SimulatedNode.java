@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -141,4 +142,19 @@ public final class SimulatedNode extends TestNode implements Scheduler {
 
   @Override
   public void close() {}
+
+  Optional<HistoryGap> findHistoryGap(int groupId) {
+    return awaitResult(
+        callback ->
+            getLog(groupId).findHistoryGap(gap -> callback.accept(Optional.ofNullable(gap))));
+  }
+
+  HistoryChunk exportHistory(int groupId, HistoryGap gap, int maxBytes) {
+    return awaitResult(
+        callback -> getLog(groupId).exportHistory(gap, maxBytes, _ -> Long.MAX_VALUE, callback));
+  }
+
+  HistoryGap.ImportResult importHistory(int groupId, HistoryGap gap, HistoryChunk chunk) {
+    return awaitResult(callback -> getLog(groupId).importHistory(gap, chunk, callback));
+  }
 }

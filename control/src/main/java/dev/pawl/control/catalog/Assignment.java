@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 
 /**
  * The nodes that host a group. A move sets {@code target}; once each of those nodes has reported
- * that membership as committed, the assignment is settled, and other nodes delete their replicas.
+ * that membership as committed, the assignment is settled. Other nodes delete their replicas once
+ * they are no longer {@code retained}.
  *
  * @param version the catalog version that last changed one of the sets of nodes
  * @param target the voters toward which the group works, in order of leader preference
@@ -16,6 +17,8 @@ import java.util.stream.Stream;
  * @param settledVersion the catalog version at which it last settled. A node outside {@code
  *     settled} has deleted what it knew of older memberships, but may be a voter of any later one
  * @param abandoned nodes of earlier targets since then, which may have become voters
+ * @param retained nodes of moves that have settled, which stay as learners until the voters have
+ *     copied their history
  */
 public record Assignment(
     int groupId,
@@ -23,8 +26,19 @@ public record Assignment(
     List<Integer> target,
     List<Integer> settled,
     long settledVersion,
-    List<Integer> abandoned)
+    List<Integer> abandoned,
+    List<Integer> retained)
     implements Row {
+
+  public Assignment(
+      int groupId,
+      long version,
+      List<Integer> target,
+      List<Integer> settled,
+      long settledVersion,
+      List<Integer> abandoned) {
+    this(groupId, version, target, settled, settledVersion, abandoned, List.of());
+  }
 
   public boolean isNew() {
     return settled.isEmpty();
@@ -34,7 +48,12 @@ public record Assignment(
     return !isMoving() && !isReissued();
   }
 
-  /** Returns whether nodes other than the settled voters may have a replica. */
+  /** Returns whether it is settled, and no former replica is left. */
+  public boolean isFinished() {
+    return isSettled() && retained.isEmpty();
+  }
+
+  /** Returns whether nodes other than the settled ones may be voters. */
   public boolean isMoving() {
     return !abandoned.isEmpty() || !hasTargetNodes(settled);
   }
@@ -68,17 +87,32 @@ public record Assignment(
 
   /** Returns every node that must keep a replica, in order of leader preference. */
   public List<Integer> getHostIds() {
-    return Stream.of(target, settled, abandoned).flatMap(List::stream).distinct().toList();
+    return Stream.of(target, settled, abandoned, retained)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the nodes that have a replica and are not in the target. */
+  public List<Integer> getFormerHostIds() {
+    return getHostIds().stream().filter(id -> !target.contains(id)).toList();
   }
 
   public Assignment withTarget(List<Integer> newTarget, long catalogVersion) {
     List<Integer> newAbandoned =
-        getHostIds().stream()
+        Stream.concat(target.stream(), abandoned.stream())
+            .distinct()
             .filter(id -> !newTarget.contains(id) && !settled.contains(id))
             .toList();
     long newVersion = hasTargetNodes(newTarget) ? version : catalogVersion;
     return new Assignment(
-        groupId, newVersion, List.copyOf(newTarget), settled, settledVersion, newAbandoned);
+        groupId,
+        newVersion,
+        List.copyOf(newTarget),
+        settled,
+        settledVersion,
+        newAbandoned,
+        retained);
   }
 
   /**
@@ -88,15 +122,18 @@ public record Assignment(
    */
   Assignment reissue(long catalogVersion, boolean mayHaveStarted) {
     List<Integer> voterIds = isNew() && mayHaveStarted ? target : settled;
-    return new Assignment(groupId, catalogVersion, target, voterIds, settledVersion, abandoned);
+    return new Assignment(
+        groupId, catalogVersion, target, voterIds, settledVersion, abandoned, retained);
   }
 
   /** Returns this settled assignment as a move to its own nodes, some of which no longer vote. */
   public Assignment unsettle(long catalogVersion) {
-    return new Assignment(groupId, catalogVersion, target, settled, settledVersion, settled);
+    return new Assignment(
+        groupId, catalogVersion, target, settled, settledVersion, settled, retained);
   }
 
-  public Assignment settle(long catalogVersion) {
-    return new Assignment(groupId, catalogVersion, target, target, catalogVersion, List.of());
+  public Assignment settle(long catalogVersion, List<Integer> retainedIds) {
+    return new Assignment(
+        groupId, catalogVersion, target, target, catalogVersion, List.of(), retainedIds);
   }
 }

@@ -169,7 +169,7 @@ public final class Catalog implements Definitions {
     return (int)
         assignments.values().stream()
             .skip(1)
-            .filter(assignment -> !assignment.isNew() && !assignment.isSettled())
+            .filter(assignment -> !assignment.isNew() && !assignment.isFinished())
             .count();
   }
 

@@ -20,6 +20,7 @@ import dev.pawl.control.placement.VoterPlanner;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Frames;
 import dev.pawl.replication.Membership;
 import dev.pawl.replication.ReplicaStatus;
@@ -52,6 +53,8 @@ public final class Controller {
 
   /** Moves that restore no lost replica get this fraction of a node's limit. */
   private static final int REBALANCING_DIVISOR = 4;
+
+  private static final int MIN_COMPLETE_VOTER_COUNT = 2;
 
   private final Timers timers;
   private final Executor planExecutor;
@@ -219,30 +222,67 @@ public final class Controller {
   }
 
   private void settleAssignments(Transaction transaction) {
-    for (Assignment assignment : transaction.getCatalog().getAssignments()) {
-      if (!assignment.isSettled() && isReached(assignment)) {
-        transaction.put(assignment.settle(transaction.getVersion()));
-      } else if (assignment.isSettled() && monitor.hasReducedLeader(assignment)) {
+    Catalog catalog = transaction.getCatalog();
+    for (Assignment assignment : catalog.getAssignments()) {
+      if (assignment.isSettled() && monitor.hasReducedLeader(assignment)) {
         // Settling again raises the version, which supersedes old disks of the reduced group.
         transaction.put(assignment.unsettle(transaction.getVersion()));
+      } else if (assignment.isSettled() || isReached(assignment)) {
+        List<Integer> retainedIds = findRetainedIds(catalog, assignment);
+        boolean isDue =
+            assignment.isSettled()
+                ? !retainedIds.equals(assignment.retained())
+                : catalog.isEnabled(ClusterFeature.RETAINED_REPLICAS)
+                    || !isAnyNewVoterCopying(assignment);
+        if (isDue) {
+          transaction.put(assignment.settle(transaction.getVersion(), retainedIds));
+        }
       }
     }
   }
 
   /**
-   * A move ends when a majority of its voters has caught up, and each of the others is down. Until
-   * then, the group cannot demote one that is down. A new voter must also have copied the history,
-   * unless it is dead.
+   * A former replica stays until no voter has a gap in its history. A dead node that the operator
+   * removes goes once two voters have none, or when a loss of its data is accepted.
+   */
+  private List<Integer> findRetainedIds(Catalog catalog, Assignment assignment) {
+    if (assignment.isFinished()
+        || assignment.isNew()
+        || assignment.groupId() == Frames.CATALOG_GROUP
+        || !catalog.isEnabled(ClusterFeature.RETAINED_REPLICAS)) {
+      return List.of();
+    }
+    long completeCount =
+        assignment.target().stream()
+            .filter(id -> monitor.isUp(id) && monitor.hasCompleteHistory(id, assignment))
+            .count();
+    Predicate<Integer> isDispensable =
+        id ->
+            monitor.isGivenUp(id)
+                || (completeCount >= MIN_COMPLETE_VOTER_COUNT
+                    && monitor.isDead(id)
+                    && catalog.getNodes().stream()
+                        .anyMatch(node -> node.getId() == id && node.state() == NodeState.LEAVING));
+    return completeCount == assignment.target().size()
+        ? List.of()
+        : assignment.getFormerHostIds().stream().filter(isDispensable.negate()).toList();
+  }
+
+  /** A node of release 0.2.0 retains no replica, so there the whole move waits for the copy. */
+  private boolean isAnyNewVoterCopying(Assignment assignment) {
+    return assignment.groupId() != Frames.CATALOG_GROUP
+        && !assignment.isNew()
+        && subtract(assignment.target(), assignment.settled()).stream()
+            .anyMatch(id -> !monitor.hasCompleteHistory(id, assignment) && !monitor.isDead(id));
+  }
+
+  /**
+   * A move settles when a majority of its voters has caught up, and each of the others is down.
+   * Until then, the group cannot demote one that is down.
    */
   private boolean isReached(Assignment assignment) {
     if (assignment.groupId() == Frames.CATALOG_GROUP) {
       return assignment.isReachedBy(catalogStatus.get());
-    }
-    // The replica that leaves may have history that no other has.
-    if (!assignment.isNew()
-        && subtract(assignment.target(), assignment.settled()).stream()
-            .anyMatch(id -> monitor.isHistoryCopyAwaited(id, assignment))) {
-      return false;
     }
     Predicate<Integer> hasArrived = nodeId -> monitor.hasArrived(nodeId, assignment);
     return assignment.isNew()
@@ -335,7 +375,7 @@ public final class Controller {
     for (Assignment assignment :
         misplaced.stream().sorted(Comparator.comparing(this::isTargetUp)).toList()) {
       boolean isRepair = !isTargetUp(assignment);
-      if (!canProgress(assignment) || !(isRepair || assignment.isSettled())) {
+      if (!canProgress(assignment) || !(isRepair || assignment.isFinished())) {
         continue;
       }
       List<Integer> planned = layout.get(assignment.groupId() - 1);

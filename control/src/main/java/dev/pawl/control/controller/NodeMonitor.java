@@ -69,9 +69,8 @@ final class NodeMonitor {
     return hasArrival(nodeId, assignment, false) || hasArrival(nodeId, assignment, true);
   }
 
-  /** Returns whether a new replica has not reported a complete copy, and its node is not dead. */
-  boolean isHistoryCopyAwaited(int nodeId, Assignment assignment) {
-    return !hasArrival(nodeId, assignment, false) && !(isSilent(nodeId) && isDead(nodeId));
+  boolean hasCompleteHistory(int nodeId, Assignment assignment) {
+    return hasArrival(nodeId, assignment, false);
   }
 
   private boolean hasArrival(int nodeId, Assignment assignment, boolean isCopyingHistory) {
@@ -107,8 +106,12 @@ final class NodeMonitor {
     return new Candidate(node.getId(), node.spec().zone(), availability);
   }
 
-  private boolean isDead(int nodeId) {
-    return getSilenceMillis(nodeId) >= replaceAfterMillis || givenUpNodeIds.contains(nodeId);
+  boolean isGivenUp(int nodeId) {
+    return givenUpNodeIds.contains(nodeId);
+  }
+
+  boolean isDead(int nodeId) {
+    return getSilenceMillis(nodeId) >= replaceAfterMillis || isGivenUp(nodeId);
   }
 
   private long getSilenceMillis(int nodeId) {

@@ -154,20 +154,17 @@ public final class Reconciler {
     for (Hosted hosted : hostedByPartition.values()) {
       Assignment assignment = hosted.assignment;
       hosted.millisSinceReturn += elapsedMillis;
-      if (assignment.isSettled() && !host.isLeader(assignment.groupId())) {
+      if (assignment.isFinished() && !host.isLeader(assignment.groupId())) {
         hosted.intakeBytes = 0;
         hosted.readyMillis = 0;
         continue;
       }
       ReplicaStatus status = host.getStatus(assignment.groupId());
-      if (!assignment.isSettled() && assignment.isReachedBy(status)) {
+      if (!assignment.isFinished()
+          && (assignment.isSettled() ? !status.isRecovering() : assignment.isReachedBy(status))) {
         arrivals.add(
             new ControlMessage.Arrival(
-                assignment.groupId(),
-                assignment.version(),
-                status.isCopyingHistory()
-                    && !assignment.isNew()
-                    && !assignment.settled().contains(nodeId)));
+                assignment.groupId(), assignment.version(), status.isCopyingHistory()));
       }
       if (status.role() == Role.LEADER && hosted.intakeBytes > 0) {
         loads.add(new ControlMessage.Load(assignment.groupId(), hosted.intakeBytes));
@@ -247,7 +244,11 @@ public final class Reconciler {
     }
     host.confirmMembership(partition, assignment.getSettledMembership());
     host.setSettledVoters(partition, assignment.settled());
-    host.setTargetMembership(partition, assignment.target(), List.of(), assignment.version());
+    List<Integer> learnerIds =
+        currentCatalog.isEnabled(ClusterFeature.RETAINED_REPLICAS)
+            ? assignment.getFormerHostIds()
+            : List.of();
+    host.setTargetMembership(partition, assignment.target(), learnerIds, assignment.version());
     Hosted hosted = hostedByPartition.computeIfAbsent(partition, _ -> new Hosted(assignment));
     if (!hosted.assignment.target().getFirst().equals(assignment.target().getFirst())) {
       hosted.returnDelayMillis = 0;

@@ -28,7 +28,7 @@ public sealed interface ControlMessage {
    * A node's heartbeat to the controller.
    *
    * @param catalogVersion the version to which its replicas conform, or 0 until it is current
-   * @param arrivals its replicas that have the membership of an assignment that is not yet settled
+   * @param arrivals its replicas that have the membership of an assignment that is not yet finished
    * @param loads its partitions that received messages as leaders since the last report
    * @param reducedPartitions those that it leads with fewer voters than they last settled with
    * @param maxClusterVersion the highest cluster version that it supports

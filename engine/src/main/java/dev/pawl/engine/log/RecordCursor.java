@@ -45,6 +45,11 @@ public final class RecordCursor extends LogRecord {
     return Bytes.getInt(entry, RECORDS_END_OFFSET);
   }
 
+  /** Returns the header of an entry that has the current format. */
+  public static EntryHeader readHeader(byte[] entry) {
+    return new RecordCursor().openEntry(entry).header;
+  }
+
   /** Reads the header of an entry, which has passed {@link Format1Entry#translate}. */
   public RecordCursor openEntry(byte[] entry) {
     FormatVersions.requireSupported("a log entry", Byte.toUnsignedInt(entry[0]), FORMAT_VERSION);

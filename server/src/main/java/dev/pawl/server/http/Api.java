@@ -563,6 +563,7 @@ final class Api {
                 status ->
                     status.isRecovering()
                         || !status.isWarm()
+                        || status.isRestoringHistory()
                         || status.awaitsPromotion()
                         || status.isSuspended()
                         || status.isDiskStalled()
@@ -572,7 +573,7 @@ final class Api {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           unreadyCount
-              + " replicas are recovering, are warming up, are demoted, cannot commit or have no leader");
+              + " replicas are recovering, are warming up, are copying history, are demoted, cannot commit or have no leader");
     }
     exchange.respond(Responses.createJson(Responses.createObject().put("status", "ready")));
   }

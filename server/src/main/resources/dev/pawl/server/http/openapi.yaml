@@ -832,7 +832,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeeds if the node has caught up with the catalog and has a working disk, free space and a valid certificate, and each of its replicas has caught up, is loaded and knows a leader.
+      summary: Succeeds if the node has caught up with the catalog and has a working disk, free space and a valid certificate, and each of its replicas has caught up, is loaded, has restored its history and knows a leader.
       security: []
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }

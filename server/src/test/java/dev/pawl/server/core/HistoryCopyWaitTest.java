@@ -3,14 +3,16 @@ package dev.pawl.server.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What waits for a replica that copies 30 MB of history onto a slow disk. */
 class HistoryCopyWaitTest {
@@ -21,7 +23,7 @@ class HistoryCopyWaitTest {
 
   @BeforeEach
   void writeHistory() {
-    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
       cluster.getDisk(nodeId).setConfig(StorageConfig.DEFAULT.withLogBytes(4 << 20));
       cluster.start(nodeId);
     }
@@ -71,7 +73,6 @@ class HistoryCopyWaitTest {
   }
 
   @Test
-  @ExpectedFailure(value = "core10/03", message = "members during the outage")
   void outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica() {
     checkOutageOfTheNewNode(40_000);
   }
@@ -92,7 +93,6 @@ class HistoryCopyWaitTest {
   }
 
   @Test
-  @ExpectedFailure(value = "history11/01", message = "leaders beside the dead new node")
   void partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied() {
     startCopyToNewNode();
 
@@ -106,6 +106,31 @@ class HistoryCopyWaitTest {
         .isNotEmpty()
         .as("leaders beside the dead new node")
         .doesNotContain(0);
+  }
+
+  /** As in a reboot of each machine in turn, while the repairs cannot store any history yet. */
+  @ParameterizedTest
+  @ValueSource(longs = {30_000, 100_000})
+  void outagesOfEachReplicaInTurnLoseNoInput(long outageMillis) {
+    List<Integer> formerIds = List.of(1, 2, 3);
+    List<Integer> newIds = List.of(4, 5, 6);
+    newIds.forEach(
+        id -> cluster.getDisk(id).failCreationOf(it -> it.toString().contains(".history")));
+    cluster.callCatalog(new AddNodes(newIds.stream().map(TestCluster::getSpec).toList()));
+    for (int formerId : formerIds) {
+      cluster.callCatalog(new DrainNodes(List.of(formerId), true));
+      cluster.kill(formerId);
+      cluster.events.runFor(outageMillis);
+      cluster.start(formerId);
+      cluster.events.runFor(20_000);
+    }
+    assertThat(newIds).allMatch(id -> countHistoryFiles(id) == 0);
+
+    newIds.forEach(id -> cluster.getDisk(id).failCreationOf(_ -> false));
+    cluster.callCatalog(new RemoveNodes(formerIds));
+    cluster.waitUntil(status -> status.members().size() == 3 && status.isHealthy());
+
+    assertThat(newIds).allMatch(id -> countHistoryFiles(id) >= 28, "has 30 MB of history");
   }
 
   private void checkOutageOfTheNewNode(long outageMillis) {
@@ -135,13 +160,14 @@ class HistoryCopyWaitTest {
     cluster.callCatalog(new RemoveNodes(List.of(3)));
     cluster.waitUntil(status -> status.movingPartitionCount() > 0 && status.isEveryReplicaNormal());
 
-    cluster.kill(3);
+    cluster.wipe(3);
+    cluster.getDisk(3).setExtraLatencyNanos(DISK_LATENCY_NANOS);
     cluster.start(3);
-    cluster.events.runFor(2_000);
 
-    ClusterStatus status = cluster.waitUntil(_ -> true);
+    ClusterStatus status =
+        cluster.waitUntil(
+            it -> it.problems().contains("Node 3 has 1 replicas that have not caught up."));
     assertThat(status.movingPartitionCount()).isEqualTo(1);
-    assertThat(status.problems()).contains("Node 3 has 1 replicas that have not caught up.");
     assertThat(status.isEveryReplicaNormal()).isFalse();
     cluster.waitUntilHealthy();
   }

@@ -1,9 +1,11 @@
 package dev.pawl.storage.simulated;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** The timing and the errors of a simulated disk. They outlast a process. */
@@ -28,6 +30,7 @@ final class Device {
   private long extraLatencyNanos;
   private boolean isHung;
   private boolean failsNextSync;
+  private Predicate<Path> failsCreation = _ -> false;
   private long changeCount;
   private long maxChangeCount = Long.MAX_VALUE;
 
@@ -72,6 +75,16 @@ final class Device {
 
   void failAfterChanges(long count) {
     maxChangeCount = changeCount + count;
+  }
+
+  void failCreationOf(Predicate<Path> isFailing) {
+    failsCreation = isFailing;
+  }
+
+  void checkCreation(Path file) throws IOException {
+    if (failsCreation.test(file)) {
+      throw new IOException("Input/output error in the simulated creation of " + file);
+    }
   }
 
   void clearFailures() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -237,6 +238,11 @@ public final class SimulatedDisk {
   /** Makes the next {@code count} reads of a file fail, unless the power is cut first. */
   public void failNextReads(Path path, int count) {
     getFile(path).failNextReads(count);
+  }
+
+  /** Sets which files cannot be created, also in later boots. */
+  public void failCreationOf(Predicate<Path> isFailing) {
+    device.failCreationOf(isFailing);
   }
 
   /** Lets this process complete {@code count} more changes and syncs, and fails all later ones. */

@@ -81,6 +81,7 @@ final class SimulatedFileSystem implements FileSystem {
   @Override
   public void createFile(Path file) throws IOException {
     device.perform(Operation.METADATA, threads);
+    device.checkCreation(file);
     if (getFreeBytes() < BLOCK_BYTES) {
       throw new NoSpaceException(file);
     }

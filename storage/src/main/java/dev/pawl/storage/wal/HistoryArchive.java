@@ -4,6 +4,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap.ImportResult;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.DamagedDataException;
@@ -18,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -57,9 +57,17 @@ final class HistoryArchive {
   private static final int MIN_CHUNKS_PER_HISTORY_AGE = 100;
 
   /** Names a chunk by the entry that follows it. Logs that share an entry share all before it. */
-  record Key(int groupId, int generation, long successorIndex, long successorTerm) {}
+  record Key(int groupId, int generation, long successorIndex, long successorTerm) {
+    Key withSuccessor(long index, long term) {
+      return new Key(groupId, generation, index, term);
+    }
+  }
 
-  record ChunkFile(Key key, long firstIndex, long firstTerm, long writeMillis, long sizeBytes) {}
+  record ChunkFile(Key key, long firstIndex, long firstTerm, long writeMillis, long sizeBytes) {
+    boolean contains(long index) {
+      return index >= firstIndex && index < key.successorIndex();
+    }
+  }
 
   /**
    * The files that extend one group's entries in the WAL.
@@ -70,9 +78,7 @@ final class HistoryArchive {
       NavigableMap<Long, ChunkFile> filesByFirstIndex, List<Long> gapSuccessorIndexes) {
     @Nullable ChunkFile findFile(long index) {
       Map.Entry<Long, ChunkFile> floor = filesByFirstIndex.floorEntry(index);
-      return floor != null && index < floor.getValue().key().successorIndex()
-          ? floor.getValue()
-          : null;
+      return floor != null && floor.getValue().contains(index) ? floor.getValue() : null;
     }
   }
 
@@ -82,7 +88,12 @@ final class HistoryArchive {
   private final ExpiryClock expiryClock;
   private final StorageConfig config;
   private final StorageContext context;
-  private final Map<Key, ChunkFile> filesByKey = new HashMap<>();
+  private final NavigableMap<Key, ChunkFile> filesByKey =
+      new TreeMap<>(
+          Comparator.comparingInt(Key::groupId)
+              .thenComparingInt(Key::generation)
+              .thenComparingLong(Key::successorIndex)
+              .thenComparingLong(Key::successorTerm));
   private final Queue<ChunkFile> filesByAge =
       new PriorityQueue<>(
           Comparator.comparingLong(ChunkFile::writeMillis)
@@ -137,6 +148,33 @@ final class HistoryArchive {
 
   long getMaxChunkSpanMillis() {
     return config.historyAge().toMillis() / MIN_CHUNKS_PER_HISTORY_AGE;
+  }
+
+  /** Returns the longest time by which a segment's date follows that of an entry in it. */
+  long getMaxSegmentSpanMillis() {
+    return config.getMaxSegmentSpan().toMillis();
+  }
+
+  long getDamageCount() {
+    return context.damageCounter().getCount();
+  }
+
+  boolean hasSpace() {
+    return context.volume().getHistoryDeficitBytes() <= 0;
+  }
+
+  synchronized boolean isDamaged(ChunkFile file) {
+    return damagedFiles.contains(file);
+  }
+
+  /** Returns an intact file with an entry at {@code index}, which is damaged in the WAL. */
+  synchronized @Nullable ChunkFile findReplacement(GroupIndex group, long index) {
+    LogState state = group.getState();
+    Key first = new Key(group.getGroupId(), state.getGeneration(), index + 1, 0);
+    return filesByKey.subMap(first, first.withSuccessor(Long.MAX_VALUE, 0)).values().stream()
+        .filter(file -> file.contains(index) && !damagedFiles.contains(file))
+        .findFirst()
+        .orElse(null);
   }
 
   long getSegmentMillis(long segmentNumber) {
@@ -238,20 +276,27 @@ final class HistoryArchive {
     return entries;
   }
 
-  /** Returns false if the chunk would be the next to expire, or cannot be written. */
-  boolean tryAddChunk(Key key, HistoryChunk chunk) throws IOException {
+  /** Replaces any file with {@code key}, which is then a damaged one. */
+  ImportResult addChunk(Key key, HistoryChunk chunk) throws IOException {
+    List<LogEntry> entries = truncateAtOlderFile(key, chunk.entries());
     WireWriter writer = new WireWriter();
-    for (LogEntry entry : chunk.entries().reversed()) {
+    for (LogEntry entry : entries.reversed()) {
       writer.writeVarint(entry.term()).writeByte(entry.type()).writeSized(entry.payload());
     }
     byte[] bytes = writer.writeInt(0).toByteArray();
     int end = bytes.length - Integer.BYTES;
     Bytes.putInt(bytes, end, SegmentFormat.computeChecksum(bytes, 0, end));
-    LogEntry first = chunk.entries().getLast();
+    LogEntry first = entries.getLast();
     long writeMillis = Math.min(chunk.writeMillis(), context.clock().getEpochMillis());
     ChunkFile file = new ChunkFile(key, first.index(), first.term(), writeMillis, bytes.length);
-    if (context.volume().getHistoryDeficitBytes() > 0 || isExpired(file, bytes.length)) {
-      return false;
+    if (!hasSpace()) {
+      return ImportResult.FAILED;
+    } else if (isExpired(file, bytes.length, false)) {
+      return ImportResult.OVER_BUDGET;
+    }
+    ChunkFile replaced = removeFile(key);
+    if (replaced != null) {
+      deleteFile(replaced);
     }
     Path partialPath = getPath(file, PARTIAL_SUFFIX);
     try {
@@ -264,7 +309,7 @@ final class HistoryArchive {
     } catch (IOException error) {
       LOGGER.log(System.Logger.Level.WARNING, "Cannot write " + partialPath, error);
       files.delete(partialPath);
-      return false;
+      return ImportResult.FAILED;
     }
     files.syncDirectory(directory);
     try {
@@ -275,33 +320,53 @@ final class HistoryArchive {
     }
     files.syncDirectory(directory);
     addFile(file);
-    return true;
+    return ImportResult.STORED;
+  }
+
+  /** Files form a chain, so a chunk that replaces a damaged one ends where that did. */
+  private synchronized List<LogEntry> truncateAtOlderFile(Key key, List<LogEntry> entries) {
+    long newerCount =
+        entries.stream()
+            .takeWhile(it -> !filesByKey.containsKey(key.withSuccessor(it.index(), it.term())))
+            .count();
+    return entries.subList(0, (int) Math.min(newerCount + 1, entries.size()));
   }
 
   /** Only the reclaimer calls it. */
   void removeExpiredFiles() throws IOException {
     for (ChunkFile file = pollExpiredFile(); file != null; file = pollExpiredFile()) {
-      files.delete(getPath(file, MARKER_SUFFIX));
-      files.syncDirectory(directory);
-      files.delete(getPath(file, ".history"));
+      deleteFile(file);
       context.volume().refresh();
     }
   }
 
-  private synchronized @Nullable ChunkFile pollExpiredFile() {
-    ChunkFile oldest = filesByAge.peek();
-    if (oldest == null || !isExpired(oldest, 0)) {
-      return null;
-    }
-    filesByKey.remove(oldest.key(), oldest);
-    damagedFiles.remove(oldest);
-    sizeBytes -= oldest.sizeBytes();
-    return filesByAge.remove();
+  private void deleteFile(ChunkFile file) throws IOException {
+    files.delete(getPath(file, MARKER_SUFFIX));
+    files.syncDirectory(directory);
+    files.delete(getPath(file, ".history"));
   }
 
-  private boolean isExpired(ChunkFile file, long addedBytes) {
+  private synchronized @Nullable ChunkFile pollExpiredFile() {
+    ChunkFile oldest = filesByAge.peek();
+    return oldest != null && isExpired(oldest, 0, !hasSpace()) ? unlistFile(oldest) : null;
+  }
+
+  private synchronized @Nullable ChunkFile removeFile(Key key) {
+    ChunkFile file = filesByKey.get(key);
+    return file == null ? null : unlistFile(file);
+  }
+
+  private synchronized ChunkFile unlistFile(ChunkFile file) {
+    filesByKey.remove(file.key(), file);
+    filesByAge.remove(file);
+    damagedFiles.remove(file);
+    sizeBytes -= file.sizeBytes();
+    return file;
+  }
+
+  private boolean isExpired(ChunkFile file, long addedBytes, boolean lacksSpace) {
     boolean isOverBudget =
-        context.volume().getHistoryDeficitBytes() > 0
+        lacksSpace
             || segments.getSealedSizeBytes() + getSizeBytes() + addedBytes > config.historyBytes();
     return expiryClock.getEpochMillis() - file.writeMillis() >= config.historyAge().toMillis()
         || (isOverBudget && file.writeMillis() <= getSegmentMillis(segments.getFirstNumber()));

@@ -1,11 +1,14 @@
 package dev.pawl.storage.wal;
 
 import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap;
 import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,7 @@ final class HistoryCursor {
   private final GroupIndex group;
   private final EntryCursor walCursor;
   private final HistoryArchive archive;
+  private final Segments segments;
 
   /** From this index on, the WAL has no gap. */
   private final long lastRangeStartIndex;
@@ -23,10 +27,14 @@ final class HistoryCursor {
   private HistoryArchive.@Nullable ChunkFile loadedFile;
   private List<LogEntry> loadedEntries = List.of();
 
+  /** The file that has replaced the last damaged entry of the WAL. */
+  private HistoryArchive.@Nullable ChunkFile replacement;
+
   /** The time from which the last entry that was found expires. */
   private long writeMillis;
 
-  HistoryCursor(GroupIndex group, RecordReader reader, HistoryArchive archive) {
+  HistoryCursor(GroupIndex group, RecordReader reader, HistoryArchive archive, Segments segments) {
+    this.segments = segments;
     this.group = group;
     this.archive = archive;
     walCursor = new EntryCursor(group, reader);
@@ -53,11 +61,32 @@ final class HistoryCursor {
   }
 
   private @Nullable LogEntry findInWal(long index) throws IOException {
-    LogEntry entry = walCursor.find(index);
+    LogEntry entry = findInReplacement(index);
+    if (entry != null) {
+      return entry;
+    }
+    try {
+      entry = walCursor.find(index);
+    } catch (DamagedDataException damage) {
+      replacement = archive.findReplacement(group, index);
+      entry = findInReplacement(index);
+      if (entry == null) {
+        throw damage;
+      }
+      return entry;
+    }
     if (entry != null) {
       writeMillis = archive.getSegmentMillis(walCursor.getSegmentNumber());
     }
     return entry;
+  }
+
+  private @Nullable LogEntry findInReplacement(long index) throws IOException {
+    if (replacement == null || !replacement.contains(index)) {
+      return null;
+    }
+    LogEntry entry = findInFile(replacement, index);
+    return entry != null && group.getState().hasEntry(index, entry.term()) ? entry : null;
   }
 
   private @Nullable LogEntry findInFile(HistoryArchive.ChunkFile file, long index)
@@ -70,30 +99,109 @@ final class HistoryCursor {
     return loadedEntries.isEmpty() ? null : loadedEntries.get((int) (index - file.firstIndex()));
   }
 
-  /** Returns the entry after the newest gap, or null if there is no gap or it has expired. */
-  @Nullable LogEntry findOldest() throws IOException {
-    List<Long> indexes = getFiles().gapSuccessorIndexes();
-    return indexes.isEmpty() || indexes.getFirst() == 1 ? null : find(indexes.getFirst());
+  /** See {@link dev.pawl.storage.GroupLog#findHistoryGap}. */
+  @Nullable HistoryGap findNewestGap() throws IOException {
+    long lastIndex = group.getState().getLastIndex();
+    if (lastIndex > 0 && !group.getState().hasOrdinal(lastIndex)) {
+      return new HistoryGap(lastIndex + 1, 0);
+    }
+    long firstIndex = getFiles().gapSuccessorIndexes().stream().findFirst().orElse(1L);
+    HistoryGap damage = archive.getDamageCount() == 0 ? null : findNewestDamage(firstIndex);
+    if (damage != null || firstIndex == 1) {
+      return damage;
+    }
+    try {
+      LogEntry first = find(firstIndex);
+      return first == null ? null : new HistoryGap(firstIndex, first.term());
+    } catch (DamagedDataException _) {
+      return findNewestDamage(firstIndex);
+    }
   }
 
-  /** A chunk expires with its oldest entry, so it holds only entries of about the same age. */
-  HistoryChunk readChunkBefore(long index, long term, int maxBytes) throws IOException {
+  /** Reads only where damage is known, and a logarithmic number of entries elsewhere. */
+  private @Nullable HistoryGap findNewestDamage(long firstIndex) throws IOException {
+    HistoryGap candidate = new HistoryGap(group.getState().getLastIndex() + 1, 0);
+    long stride = 1;
+    while (candidate.successorIndex() > firstIndex) {
+      long index = candidate.successorIndex() - 1;
+      HistoryArchive.ChunkFile file = getFiles().findFile(index);
+      if (file != null && archive.isDamaged(file)) {
+        return candidate;
+      } else if (file != null) {
+        candidate = new HistoryGap(file.firstIndex(), file.firstTerm());
+        continue;
+      }
+      try {
+        if (find(index) == null) {
+          return null;
+        }
+      } catch (DamagedDataException _) {
+        return candidate;
+      }
+      boolean isIntact = index - stride >= firstIndex && isIntactInWal(index - stride, index);
+      index -= isIntact ? stride : 0;
+      stride = isIntact ? 2 * stride : 1;
+      candidate = new HistoryGap(index, group.getState().getTerm(index));
+    }
+    return null;
+  }
+
+  /** Returns whether the WAL has those entries and all between them, in undamaged segments. */
+  private boolean isIntactInWal(long firstIndex, long lastIndex) throws IOException {
+    if (!getFiles().filesByFirstIndex().subMap(firstIndex, lastIndex).isEmpty()
+        || getFiles().findFile(firstIndex) != null) {
+      return false;
+    }
+    try {
+      if (walCursor.find(lastIndex) == null) {
+        return false;
+      }
+      long lastNumber = walCursor.getSegmentNumber();
+      return walCursor.find(firstIndex) != null
+          && !segments.hasDamage(walCursor.getSegmentNumber(), lastNumber);
+    } catch (DamagedDataException _) {
+      return false;
+    }
+  }
+
+  /**
+   * A chunk expires with its oldest entry, so it holds only entries of about the same age. It ends
+   * before a damaged entry, unless that is its first.
+   */
+  HistoryChunk readChunk(HistoryGap gap, int maxBytes, ToLongFunction<LogEntry> getProposalMillis)
+      throws IOException {
+    long index = gap.successorIndex();
     LogEntry successor = find(index);
-    if (successor == null || successor.term() != term) {
+    if (successor == null || successor.term() != gap.successorTerm()) {
       return HistoryChunk.EMPTY;
     }
     List<LogEntry> entries = new ArrayList<>();
-    LogEntry entry = find(index - 1);
-    long oldestMillis = writeMillis;
-    long minMillis = writeMillis - archive.getMaxChunkSpanMillis();
-    for (long sizeBytes = 0;
-        entry != null && sizeBytes < maxBytes && writeMillis >= minMillis;
-        entry = find(entry.index() - 1)) {
-      entries.add(entry);
-      oldestMillis = Math.min(oldestMillis, writeMillis);
-      sizeBytes += WalReaders.ENTRY_OVERHEAD_BYTES + entry.payload().length;
+    long spanMillis = archive.getMaxSegmentSpanMillis();
+    long oldestMillis = Long.MAX_VALUE;
+    long minMillis = Long.MIN_VALUE;
+    try {
+      for (long sizeBytes = 0; sizeBytes < maxBytes; ) {
+        LogEntry entry = find(--index);
+        if (entry == null) {
+          break;
+        }
+        long entryMillis =
+            Math.min(writeMillis - spanMillis, getProposalMillis.applyAsLong(entry)) + spanMillis;
+        if (entryMillis < minMillis) {
+          break;
+        } else if (entries.isEmpty()) {
+          minMillis = entryMillis - archive.getMaxChunkSpanMillis();
+        }
+        entries.add(entry);
+        oldestMillis = Math.min(oldestMillis, entryMillis);
+        sizeBytes += WalReaders.ENTRY_OVERHEAD_BYTES + entry.payload().length;
+      }
+    } catch (DamagedDataException damage) {
+      if (entries.isEmpty()) {
+        throw damage;
+      }
     }
-    return new HistoryChunk(entries, oldestMillis);
+    return entries.isEmpty() ? HistoryChunk.EMPTY : new HistoryChunk(entries, oldestMillis);
   }
 
   private HistoryArchive.GroupFiles getFiles() {

@@ -46,6 +46,11 @@ final class Segments {
     return damagedNumbers.contains(number);
   }
 
+  synchronized boolean hasDamage(long firstNumber, long lastNumber) {
+    Long number = damagedNumbers.ceiling(firstNumber);
+    return number != null && number <= lastNumber;
+  }
+
   /** Has no effect on a segment that was removed, whose file may have been reused. */
   synchronized void markDamaged(long number, DamagedDataException damage) {
     boolean exists = number >= firstNumber && number <= firstNumber + sealedSegments.size() + 1;

@@ -2,11 +2,13 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A loop's view of one group's log, until the group is deleted. */
@@ -206,30 +208,53 @@ final class WalLog implements GroupLog {
   }
 
   @Override
-  public void findHistoryStart(Consumer<@Nullable LogEntry> callback) {
-    if (deleted || state.getRangeStartIndexes().stream().allMatch(index -> index == 1)) {
+  public void findHistoryGap(Consumer<@Nullable HistoryGap> callback) {
+    boolean startsAtFirstEntry =
+        getLastIndex() == 0
+            || (state.hasOrdinal(getLastIndex())
+                && state.getRangeStartIndexes().equals(List.of(1L)));
+    if (deleted || (startsAtFirstEntry && getDamageCount() == 0)) {
       wal.execute(() -> callback.accept(null));
     } else {
+      // A search that fails must not report a complete history.
+      HistoryGap unknown = new HistoryGap(getLastIndex() + 1, 0);
       queryHistory(
-          cursor -> Optional.ofNullable(cursor.findOldest()),
-          Optional.<LogEntry>empty(),
-          entry -> callback.accept(entry.orElse(null)));
+          cursor -> Optional.ofNullable(cursor.findNewestGap()),
+          Optional.of(unknown),
+          gap -> callback.accept(gap.orElse(null)));
     }
   }
 
   @Override
-  public void exportHistory(long index, long term, int maxBytes, Consumer<HistoryChunk> callback) {
-    queryHistory(
-        cursor -> cursor.readChunkBefore(index, term, maxBytes), HistoryChunk.EMPTY, callback);
+  public long getDamageCount() {
+    return wal.getReaders().getArchive().getDamageCount();
   }
 
   @Override
-  public void importHistory(LogEntry historyStart, HistoryChunk chunk, Consumer<Boolean> callback) {
+  public boolean hasSpaceForHistory() {
+    return wal.getReaders().getArchive().hasSpace();
+  }
+
+  @Override
+  public void exportHistory(
+      HistoryGap gap,
+      int maxBytes,
+      ToLongFunction<LogEntry> getProposalMillis,
+      Consumer<@Nullable HistoryChunk> callback) {
+    queryHistory(
+        cursor -> Optional.of(cursor.readChunk(gap, maxBytes, getProposalMillis)),
+        Optional.<HistoryChunk>empty(),
+        chunk -> callback.accept(chunk.orElse(null)));
+  }
+
+  @Override
+  public void importHistory(
+      HistoryGap gap, HistoryChunk chunk, Consumer<HistoryGap.ImportResult> callback) {
     HistoryArchive.Key key =
         new HistoryArchive.Key(
-            groupId, state.getGeneration(), historyStart.index(), historyStart.term());
+            groupId, state.getGeneration(), gap.successorIndex(), gap.successorTerm());
     wal.getReaders()
-        .importHistory(key, chunk, isStored -> wal.execute(() -> callback.accept(isStored)));
+        .importHistory(key, chunk, result -> wal.execute(() -> callback.accept(result)));
   }
 
   private <T> void queryHistory(

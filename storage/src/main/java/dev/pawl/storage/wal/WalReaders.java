@@ -2,6 +2,7 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap.ImportResult;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.DamagedDataException;
@@ -89,7 +90,7 @@ final class WalReaders implements AutoCloseable {
         historyThreads,
         () -> {
           try (RecordReader reader = new RecordReader(directory, segments, walId, null)) {
-            HistoryCursor cursor = new HistoryCursor(group, reader, archive);
+            HistoryCursor cursor = new HistoryCursor(group, reader, archive, segments);
             LogEntry entry = cursor.find(fromIndex);
             while (entry != null && visitor.visit(entry)) {
               if (closed) {
@@ -111,7 +112,7 @@ final class WalReaders implements AutoCloseable {
         () -> {
           T result;
           try (RecordReader reader = new RecordReader(directory, segments, walId, null)) {
-            result = query.readFrom(new HistoryCursor(group, reader, archive));
+            result = query.readFrom(new HistoryCursor(group, reader, archive, segments));
           } catch (IOException _) {
             result = fallback;
           }
@@ -119,8 +120,12 @@ final class WalReaders implements AutoCloseable {
         });
   }
 
-  void importHistory(HistoryArchive.Key key, HistoryChunk chunk, Consumer<Boolean> callback) {
-    submit(historyThreads, () -> callback.accept(archive.tryAddChunk(key, chunk)));
+  void importHistory(HistoryArchive.Key key, HistoryChunk chunk, Consumer<ImportResult> callback) {
+    submit(historyThreads, () -> callback.accept(archive.addChunk(key, chunk)));
+  }
+
+  HistoryArchive getArchive() {
+    return archive;
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.pawl.client.Admin;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.InvalidModuleException;
@@ -26,7 +25,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -114,14 +112,12 @@ final class FaultRun {
       tasks.add(() -> injector.injectUntil(options.faults(), loadDeadline));
     }
     try {
-      List<Set<Integer>> firstReplicaIds = fetchReplicaIdsByGroup(workload);
       runTasks(tasks);
       reader.readToEnd();
-      boolean hasMovedReplicas = !firstReplicaIds.equals(fetchReplicaIdsByGroup(workload));
       // The faults and budgets of an existing cluster are unknown.
       checkInstances(
           workload,
-          cluster == null || mayLoseHistory(cluster, hasMovedReplicas),
+          cluster == null || mayLoseHistory(cluster),
           injector == null ? _ -> true : injector::namesDamagedFile);
       if (violations.getCount() == 0) {
         workload.client().getAdmin().removeTenant(workload.tenant());
@@ -171,12 +167,10 @@ final class FaultRun {
     }
   }
 
-  /** A replica that was rebuilt or moved may lack earlier history. Kills and pauses lose none. */
-  private boolean mayLoseHistory(LocalCluster cluster, boolean hasMovedReplicas)
-      throws IOException {
+  /** Disks may be lost faster than their history is copied. Kills, pauses and moves lose none. */
+  private boolean mayLoseHistory(LocalCluster cluster) throws IOException {
     return !options.faults().isEmpty()
-        && (hasMovedReplicas
-            || options.faults().stream()
+        && (options.faults().stream()
                 .anyMatch(fault -> fault.replacesDisk() || fault.damagesFiles())
             || hasFilledHistoryBudget(cluster));
   }
@@ -192,13 +186,6 @@ final class FaultRun {
       }
     }
     return false;
-  }
-
-  private static List<Set<Integer>> fetchReplicaIdsByGroup(Workload workload)
-      throws InterruptedException, ExecutionException {
-    return workload.client().callAnyNode(new GetRouting()).get().replicaIdsByGroup().stream()
-        .map(Set::copyOf)
-        .toList();
   }
 
   private void checkInstances(

@@ -3,6 +3,7 @@ package dev.pawl.verify.simulation;
 import dev.pawl.protocol.Frames;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
+import dev.pawl.storage.GroupLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ final class Cluster {
   private final Network network;
   private final DurabilityMonitor durability;
   private final CommitMonitor commits = new CommitMonitor();
+  private final HistoryMonitor historyMonitor = new HistoryMonitor(this);
   private final ProbeTimes probeTimes;
   private final Map<Integer, Integer> changeCountsByGroup = new HashMap<>();
   private final List<Machine> machines = new ArrayList<>();
@@ -22,7 +24,7 @@ final class Cluster {
   Cluster(Environment environment, Scenario scenario) {
     this.scenario = scenario;
     this.network = new Network(environment, scenario);
-    this.durability = new DurabilityMonitor(environment);
+    this.durability = new DurabilityMonitor(environment, historyMonitor);
     this.probeTimes = new ProbeTimes(environment);
     for (int id = 1; id <= scenario.nodeCount(); id++) {
       Machine machine = new Machine(environment, this, id);
@@ -41,6 +43,10 @@ final class Cluster {
 
   DurabilityMonitor getDurability() {
     return durability;
+  }
+
+  HistoryMonitor getHistoryMonitor() {
+    return historyMonitor;
   }
 
   ProbeTimes getProbeTimes() {
@@ -90,13 +96,18 @@ final class Cluster {
 
   /** Checks and traces the replicas of every running node. */
   void inspectReplicas() {
+    inspectReplicasExcept(0);
+  }
+
+  void inspectReplicasExcept(int nodeId) {
     for (Machine machine : machines) {
       NodeProcess process = machine.findProcess();
-      if (process != null) {
+      if (process != null && machine.getId() != nodeId) {
         for (ReplicaStatus status : process.getReplicaStatuses()) {
           process.traceReplica(status);
-          commits.checkReplica(
-              machine.getId(), status, durability.getLog(machine.getId(), status.groupId()));
+          GroupLog log = durability.getLog(machine.getId(), status.groupId());
+          commits.checkReplica(machine.getId(), status, log);
+          historyMonitor.checkReplica(machine.getId(), status, log);
         }
       }
     }

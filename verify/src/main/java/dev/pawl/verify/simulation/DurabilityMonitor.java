@@ -28,27 +28,25 @@ final class DurabilityMonitor {
     final long firstAppendNanos;
     final BitSet syncedNodeIds = new BitSet();
 
-    /** Those that have the entry with its inputs. A dead letter's copy serves no replay. */
-    final BitSet inputNodeIds = new BitSet();
-
     Copies(long firstAppendNanos) {
       this.firstAppendNanos = firstAppendNanos;
     }
   }
 
-  private record Append(
-      int nodeId, int groupId, long index, long term, boolean hasInputs, Copies copies) {}
+  private record Append(int nodeId, int groupId, long index, long term, Copies copies) {}
 
   private record EntryId(int groupId, long index, long term) {}
 
   private final Environment environment;
+  private final HistoryMonitor history;
   private final Map<EntryId, List<Copies>> copiesByEntry = new HashMap<>();
   private final Map<List<Integer>, SnapshotStore> storesByNodeAndGroup = new HashMap<>();
   private final Map<List<Integer>, GroupLog> logsByNodeAndGroup = new HashMap<>();
   private final Set<Append> unsyncedAppends = new LinkedHashSet<>();
   private final Map<Long, Copies> copiesByToken = new HashMap<>();
 
-  DurabilityMonitor(Environment environment) {
+  DurabilityMonitor(Environment environment, HistoryMonitor history) {
+    this.history = history;
     this.environment = environment;
   }
 
@@ -77,17 +75,6 @@ final class DurabilityMonitor {
         nodeIds);
   }
 
-  /** Like {@link #requireDurable}, for an acknowledged message and its input. */
-  void requireDurableInput(long messageId, Object description) {
-    requireDurable(messageId, description);
-    BitSet nodeIds = Objects.requireNonNull(copiesByToken.get(messageId)).inputNodeIds;
-    Invariant.INPUTS_ON_TWO_DISKS.require(
-        nodeIds.cardinality() >= REQUIRED_COPY_COUNT,
-        "%s was acknowledged when only nodes %s had fsynced its input",
-        description,
-        nodeIds);
-  }
-
   /** Returns when a leader logged {@code token}, which {@link #requireDurable} has accepted. */
   long getFirstAppendNanos(long token) {
     return Objects.requireNonNull(copiesByToken.get(token)).firstAppendNanos;
@@ -96,15 +83,13 @@ final class DurabilityMonitor {
   private void markSynced(Append append) {
     unsyncedAppends.remove(append);
     append.copies().syncedNodeIds.set(append.nodeId());
-    if (append.hasInputs()) {
-      append.copies().inputNodeIds.set(append.nodeId());
-    }
   }
 
   private final class MonitoredStorage implements Storage {
     private final int nodeId;
     private final Storage storage;
     private List<Append> appendsSinceSync = new ArrayList<>();
+    private boolean isHandlingDamage;
 
     MonitoredStorage(int nodeId, Storage storage) {
       this.nodeId = nodeId;
@@ -126,7 +111,8 @@ final class DurabilityMonitor {
           markSynced(append);
         }
       }
-      return new MonitoredLog(log, entry -> recordAppend(groupId, entry));
+      return new MonitoredLog(
+          log, entry -> recordAppend(groupId, entry), history::onHistoryExpired);
     }
 
     @Override
@@ -141,13 +127,12 @@ final class DurabilityMonitor {
     }
 
     private void recordAppend(int groupId, LogEntry entry) {
-      // An entry without inputs stands for the messages that its leader's copy names.
+      history.onAppend(groupId, entry);
       List<Copies> entryCopies =
           copiesByEntry.computeIfAbsent(
               new EntryId(groupId, entry.index(), entry.term()), _ -> findCopies(entry.payload()));
-      boolean hasInputs = entry.type() == LogEntry.COMMAND;
       for (Copies copies : entryCopies) {
-        Append append = new Append(nodeId, groupId, entry.index(), entry.term(), hasInputs, copies);
+        Append append = new Append(nodeId, groupId, entry.index(), entry.term(), copies);
         appendsSinceSync.add(append);
         unsyncedAppends.add(append);
       }
@@ -189,6 +174,9 @@ final class DurabilityMonitor {
 
     @Override
     public void deleteGroup(int groupId) {
+      if (!isHandlingDamage) {
+        history.checkDeletion(nodeId, groupId);
+      }
       storage.deleteGroup(groupId);
     }
 
@@ -239,7 +227,13 @@ final class DurabilityMonitor {
 
     @Override
     public void setDamageListener(IntConsumer listener) {
-      storage.setDamageListener(listener);
+      storage.setDamageListener(
+          groupId -> {
+            history.onDataLost();
+            isHandlingDamage = true;
+            listener.accept(groupId);
+            isHandlingDamage = false;
+          });
     }
 
     @Override

@@ -94,7 +94,7 @@ final class FaultInjector {
           for (Machine machine : wiped) {
             crash(machine);
             environment.addTrace("wipe the disk of " + machine);
-            machine.getDisk().wipe();
+            machine.wipeDisk();
           }
           repair(faultNumber);
         });
@@ -269,10 +269,10 @@ final class FaultInjector {
     List<SimulatedDisk.Copy> copies = diskCopies.getOrDefault(machine, List.of());
     if (isEmpty || copies.isEmpty()) {
       environment.addTrace("wipe the disk of " + machine);
-      machine.getDisk().wipe();
+      machine.wipeDisk();
     } else {
       environment.addTrace("restore an old disk of " + machine);
-      machine.getDisk().restore(environment.drawElement(copies));
+      machine.restoreDisk(environment.drawElement(copies));
     }
   }
 
@@ -292,7 +292,7 @@ final class FaultInjector {
   private void restartWithDisk(Machine machine, SimulatedDisk.Copy copy) {
     machine.crash();
     environment.addTrace("restore an old disk of " + machine);
-    machine.getDisk().restore(copy);
+    machine.restoreDisk(copy);
     machine.start();
   }
 

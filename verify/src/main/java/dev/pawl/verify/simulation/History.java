@@ -151,7 +151,7 @@ final class History {
   }
 
   void addAcknowledgement(Message message) {
-    durability.requireDurableInput(message.input.messageId(), message);
+    durability.requireDurable(message.input.messageId(), message);
     message.acknowledgedAtNanos = Math.min(message.acknowledgedAtNanos, environment.getNowNanos());
   }
 

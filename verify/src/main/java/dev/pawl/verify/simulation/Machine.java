@@ -29,7 +29,9 @@ final class Machine implements Scheduler {
     this.cluster = cluster;
     this.spec = new NodeSpec(id, "node-" + id + ":1", "");
     this.disk = new SimulatedDisk(environment.getRandom(), this);
-    this.retention = new RetentionMonitor(environment, this, cluster.getScenario().storage());
+    this.retention =
+        new RetentionMonitor(
+            environment, this, cluster.getScenario().storage(), cluster.getHistoryMonitor());
     disk.setRemovalListener(retention::checkRemoval);
     this.clockOffsetMillis =
         environment.getRandom().nextInt(-MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS);
@@ -102,6 +104,16 @@ final class Machine implements Scheduler {
     }
   }
 
+  void wipeDisk() {
+    disk.wipe();
+    cluster.getHistoryMonitor().onDataLost();
+  }
+
+  void restoreDisk(SimulatedDisk.Copy copy) {
+    disk.restore(copy);
+    cluster.getHistoryMonitor().onDataLost();
+  }
+
   /** Flips a bit of a random file, in a byte that is not padding. */
   void flipBit() {
     List<Path> files = disk.listFiles(SimulatedDisk.DIRECTORY.resolve("data"));
@@ -116,6 +128,7 @@ final class Machine implements Scheduler {
       environment.addTrace("flip a bit at offset " + offset + " of " + file + " on " + this);
       disk.flipBit(file, offset);
       hasFlippedBit = true;
+      cluster.getHistoryMonitor().onDataLost();
     }
   }
 

@@ -2,13 +2,16 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap;
 import dev.pawl.storage.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A log that reports each appended entry. */
-record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupLog {
+/** A log that reports each appended entry, and each copied chunk that exceeds a budget. */
+record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend, Runnable onOverBudget)
+    implements GroupLog {
   @Override
   public void append(LogEntry entry) {
     onAppend.accept(entry);
@@ -96,17 +99,40 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupL
   }
 
   @Override
-  public void findHistoryStart(Consumer<@Nullable LogEntry> callback) {
-    log.findHistoryStart(callback);
+  public void findHistoryGap(Consumer<@Nullable HistoryGap> callback) {
+    log.findHistoryGap(callback);
   }
 
   @Override
-  public void exportHistory(long index, long term, int maxBytes, Consumer<HistoryChunk> callback) {
-    log.exportHistory(index, term, maxBytes, callback);
+  public long getDamageCount() {
+    return log.getDamageCount();
   }
 
   @Override
-  public void importHistory(LogEntry historyStart, HistoryChunk chunk, Consumer<Boolean> callback) {
-    log.importHistory(historyStart, chunk, callback);
+  public boolean hasSpaceForHistory() {
+    return log.hasSpaceForHistory();
+  }
+
+  @Override
+  public void exportHistory(
+      HistoryGap gap,
+      int maxBytes,
+      ToLongFunction<LogEntry> getProposalMillis,
+      Consumer<@Nullable HistoryChunk> callback) {
+    log.exportHistory(gap, maxBytes, getProposalMillis, callback);
+  }
+
+  @Override
+  public void importHistory(
+      HistoryGap gap, HistoryChunk chunk, Consumer<HistoryGap.ImportResult> callback) {
+    log.importHistory(
+        gap,
+        chunk,
+        result -> {
+          if (result == HistoryGap.ImportResult.OVER_BUDGET) {
+            onOverBudget.run();
+          }
+          callback.accept(result);
+        });
   }
 }

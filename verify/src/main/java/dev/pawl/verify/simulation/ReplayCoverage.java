@@ -1,27 +1,22 @@
 package dev.pawl.verify.simulation;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a replay in a healed, idle partition matches, and that the voters' logs explain every
- * gap and failure. A replay that fetched nothing from the followers would still match, on its
- * shorter history.
+ * failure.
  */
 final class ReplayCoverage {
   private static final long TIMEOUT_MILLIS = 60_000;
@@ -32,8 +27,6 @@ final class ReplayCoverage {
 
   /** Distinguishes a lack of inputs from an empty history, which has the same error code. */
   private static final String MISSING_INPUTS_TEXT = "no reachable replica";
-
-  private record Position(long index, long term) {}
 
   private final Environment environment;
   private final Cluster cluster;
@@ -54,18 +47,12 @@ final class ReplayCoverage {
   /** History only expires here, so what is held after the replay was held during it. */
   void checkReplay(ReplayInstance request, boolean mayBeAbsent) {
     int partition = partitioner.getPartition(request.streamId(), request.key().getBytes(UTF_8));
-    Set<Position> withoutInputs =
-        readPositions(partition, request.key(), LogEntry.COMMAND_WITHOUT_INPUTS);
     pendingCount++;
     replayInstance(partition, request);
     waitForPendingOperations(request.toString());
     Failure failure = finalFailure;
-    if (hasGap) {
-      Invariant.REPLAY_MATCHES.require(
-          !readPositions(partition, request.key(), LogEntry.COMMAND).containsAll(withoutInputs),
-          "%s skipped callbacks, but the voters hold the inputs of every entry with its key",
-          request);
-    } else if (failure != null && failure.code() == ErrorCode.HISTORY_EXPIRED) {
+    Invariant.REPLAY_MATCHES.require(!hasGap, "%s skipped callbacks for lack of inputs", request);
+    if (failure != null && failure.code() == ErrorCode.HISTORY_EXPIRED) {
       Invariant.REPLAY_MATCHES.require(
           !readHistories(partition).stream().allMatch(ReplayCoverage::startsAtFirstIndex),
           "%s failed with %s, but every voter holds its whole history",
@@ -116,17 +103,6 @@ final class ReplayCoverage {
 
   private static boolean startsAtFirstIndex(List<LogEntry> history) {
     return !history.isEmpty() && history.getLast().index() == 1;
-  }
-
-  /** Returns the entries with {@code key} that some voter's history has with this {@code type}. */
-  private Set<Position> readPositions(int partition, String key, byte type) {
-    String encodedKey = new String(new WireWriter().writeString(key).toByteArray(), ISO_8859_1);
-    return readHistories(partition).stream()
-        .flatMap(List::stream)
-        .filter(entry -> entry.type() == type)
-        .filter(entry -> new String(entry.payload(), ISO_8859_1).contains(encodedKey))
-        .map(entry -> new Position(entry.index(), entry.term()))
-        .collect(Collectors.toSet());
   }
 
   /** Returns each voter's retained entries, newest first. */

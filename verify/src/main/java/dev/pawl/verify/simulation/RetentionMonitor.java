@@ -2,7 +2,9 @@ package dev.pawl.verify.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,10 +27,13 @@ final class RetentionMonitor {
   private final Environment environment;
   private final Machine machine;
   private final StorageConfig config;
+  private final HistoryMonitor history;
   private long minClockErrorMillis;
   private long maxClockErrorMillis;
 
-  RetentionMonitor(Environment environment, Machine machine, StorageConfig config) {
+  RetentionMonitor(
+      Environment environment, Machine machine, StorageConfig config, HistoryMonitor history) {
+    this.history = history;
     this.environment = environment;
     this.machine = machine;
     this.config = config;
@@ -55,11 +60,14 @@ final class RetentionMonitor {
             .toList();
     // Recovery deletes the newest segments if they have no commit.
     boolean isHistory = isSegment ? segments.size() > 1 : hasSuffix(path, CHUNK_SUFFIX);
+    // A copy replaces a damaged chunk.
     if (!isHistory
         || !files.contains(path)
+        || (!isSegment && isDamaged(path))
         || (isSegment && isInQuarantine(target) && followsLostCommits(path, files))) {
       return;
     }
+    history.onHistoryExpired();
     long sizeBytes =
         sumBytes(segments)
             + sumBytes(files.stream().filter(file -> hasSuffix(file, CHUNK_SUFFIX)).toList());
@@ -79,6 +87,13 @@ final class RetentionMonitor {
             throw violation;
           });
     }
+  }
+
+  /** A chunk ends with the CRC32C of its other bytes. */
+  private boolean isDamaged(Path chunk) {
+    byte[] bytes = machine.getDisk().readFile(chunk);
+    int end = bytes.length - Integer.BYTES;
+    return Bytes.getInt(bytes, end) != Checksums.compute(bytes, 0, end);
   }
 
   private static boolean isInQuarantine(@Nullable Path path) {

@@ -1,0 +1,1 @@
+# Every replica stores every input
