@@ -220,13 +220,6 @@ final class Applier implements Replica {
   }
 
   @Override
-  public long proposeDestructive(byte[] payload) {
-    long index = propose(payload);
-    log.markDestructive(index);
-    return index;
-  }
-
-  @Override
   public long getAppliedIndex() {
     return appliedIndex;
   }

@@ -124,7 +124,7 @@ final class Election {
     Electorate electorate = request.electorate();
     boolean mayVote =
         !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate, request.last());
-    boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request, envelope.term());
+    boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request);
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
     } else if (isEligible && (votedForId == Replica.NO_NODE || votedForId == envelope.senderId())) {
@@ -198,7 +198,7 @@ final class Election {
     respond(envelope, request, isVacant && isEligible);
     if (isVacant && isEligible) {
       deferTo(candidateId);
-    } else if (isVacant && isPreferredToCandidate(request, envelope.term())) {
+    } else if (isVacant && isPreferredToCandidate(request)) {
       hasRefusedOlderLog = true;
       if (attemptCount == 0 && !hasIncumbent()) {
         deadlineNanos = Math.min(deadlineNanos, host.getNowNanos());
@@ -216,16 +216,13 @@ final class Election {
     }
   }
 
-  /** A log as new as this one is refused if it has commands that only this replica would drop. */
-  private boolean isPreferredToCandidate(VoteRequest request, long term) {
-    LogPosition last = group.log.getLastPosition();
-    return request.last().isBefore(last)
-        || (request.last().equals(last) && group.getLastKeptIndex(term) < last.index());
+  private boolean isPreferredToCandidate(VoteRequest request) {
+    return request.last().isBefore(group.log.getLastPosition());
   }
 
-  private boolean isAcceptableLog(VoteRequest request, long term) {
+  private boolean isAcceptableLog(VoteRequest request) {
     HardState hardState = group.log.getHardState();
-    return !isPreferredToCandidate(request, term)
+    return !isPreferredToCandidate(request)
         && (request.last().index() > 0
             || Set.copyOf(request.electorate().getVoters())
                 .equals(Set.copyOf(hardState.initialVoters())));

@@ -315,14 +315,6 @@ final class Group {
     leaderId = Replica.NO_NODE;
   }
 
-  /**
-   * A partition keeps its whole log: a lost successor may have acknowledged the uncommitted
-   * entries, and has issued none of their ids.
-   */
-  long getLastKeptIndex(long term) {
-    return id == ReplicaHost.CATALOG_GROUP_ID ? log.getLastKeptIndex(term) : log.getLastIndex();
-  }
-
   RecoveryTarget createRecoveryTarget() {
     return new RecoveryTarget(log.getMembership().getElectorate(), log.getLastIndex());
   }
@@ -538,7 +530,6 @@ final class Group {
     if (applier != null) {
       applier.endLeadership();
     }
-    log.saveLastOwnCommit();
     deposed.close();
     leader = null;
     election.onSteppedDown();

@@ -14,8 +14,6 @@ import java.util.List;
  *     up since. It cannot know whether it had data before, so a joining replica is flagged too.
  * @param initialVoters the voters with which a group with an empty log may start, or empty
  * @param joinVersion the membership version for which this replica was created empty
- * @param lastOwnCommit the term in which this replica last stopped leading with an uncommitted
- *     destructive command, and the index before that command
  * @param membershipEntries the recent membership entries, so that a restart need not read the log
  *     for them. Each is saved before it is appended, so some may not be in the log.
  */
@@ -24,47 +22,36 @@ record HardState(
     boolean hasLostData,
     List<Integer> initialVoters,
     long joinVersion,
-    LogPosition lastOwnCommit,
     List<MembershipEntry> membershipEntries) {
   private static final int FORMAT_VERSION = 2;
 
   record MembershipEntry(LogPosition position, Membership membership) {}
 
   HardState withTerm(long term) {
-    return new HardState(
-        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
   }
 
   HardState withLostDataFlag(boolean hasLostData) {
-    return new HardState(
-        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
   }
 
   HardState withInitialVoters(List<Integer> initialVoters) {
-    return new HardState(
-        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
   }
 
   HardState withJoinVersion(long joinVersion) {
-    return new HardState(
-        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
-  }
-
-  HardState withLastOwnCommit(LogPosition lastOwnCommit) {
-    return new HardState(
-        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
   }
 
   HardState withMembershipEntries(List<MembershipEntry> membershipEntries) {
-    return new HardState(
-        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
   }
 
   byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(term);
     Membership.writeNodeIds(writer, initialVoters);
     writer.writeVarint(joinVersion).writeBoolean(hasLostData);
-    lastOwnCommit.writeTo(writer);
+    LogPosition.ZERO.writeTo(writer); // Only release 0.2.0 uses this field.
     for (MembershipEntry entry : membershipEntries) {
       entry.position().writeTo(writer);
       writer.writeSized(entry.membership().encode());
@@ -78,7 +65,7 @@ record HardState(
    */
   static HardState decode(byte[] encoded, boolean isLogEmpty) {
     if (encoded.length == 0) {
-      return new HardState(0, true, List.of(), 0, LogPosition.ZERO, List.of());
+      return new HardState(0, true, List.of(), 0, List.of());
     }
     WireReader reader = new WireReader(encoded);
     int version =
@@ -89,12 +76,14 @@ record HardState(
     long joinVersion = reader.readVarint();
     boolean hasLostData =
         version == 1 ? isLogEmpty && initialVoters.isEmpty() : reader.readBoolean();
-    LogPosition lastOwnCommit = version == 1 ? LogPosition.ZERO : LogPosition.readFrom(reader);
+    if (version > 1) {
+      var _ = LogPosition.readFrom(reader);
+    }
     List<MembershipEntry> entries = new ArrayList<>();
     while (reader.hasRemaining()) {
       LogPosition position = LogPosition.readFrom(reader);
       entries.add(new MembershipEntry(position, Membership.decode(reader.readSized())));
     }
-    return new HardState(term, hasLostData, initialVoters, joinVersion, lastOwnCommit, entries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, entries);
   }
 }

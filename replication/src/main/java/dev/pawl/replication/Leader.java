@@ -52,8 +52,7 @@ final class Leader {
     this.group = group;
     host = group.host;
     log = group.log;
-    firstIndex = group.getLastKeptIndex(group.getTerm()) + 1;
-    group.onOverwrite(firstIndex);
+    firstIndex = log.getLastIndex() + 1;
     recentCommitIndex = firstIndex;
     caughtUpIndex = firstIndex;
     lastProgressNanos = host.getNowNanos();

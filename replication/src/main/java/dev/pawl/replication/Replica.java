@@ -61,14 +61,6 @@ public interface Replica {
   /** Appends a command that the leading state machine has already applied; returns its index. */
   long propose(byte[] payload);
 
-  /**
-   * Like {@link #propose}, for a catalog command that deletes or converts partitions' data. If this
-   * leader steps down before the commit, an override drops the command and all later ones.
-   */
-  default long proposeDestructive(byte[] payload) {
-    return propose(payload);
-  }
-
   /** Returns the index of the last entry that the state machine's state reflects. */
   long getAppliedIndex();
 

@@ -6,9 +6,7 @@ import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -21,9 +19,6 @@ final class ReplicaLog {
   private final EntryCache cache;
   private final Runnable onWrite;
   private final Set<Integer> retainingFollowerIds = new HashSet<>();
-
-  /** This leader's destructive commands, which its limit on uncommitted bytes bounds. */
-  private final NavigableSet<Long> destructiveIndexes = new TreeSet<>();
 
   private HardState hardState;
   private HardState durableHardState;
@@ -103,40 +98,6 @@ final class ReplicaLog {
   void saveRestartMembership(List<Integer> voters, long version) {
     saveHardState(hardState.withJoinVersion(version));
     saveInitialVoters(voters);
-  }
-
-  /** See {@link Replica#proposeDestructive}. */
-  void markDestructive(long index) {
-    destructiveIndexes.headSet(commitIndex, true).clear();
-    destructiveIndexes.add(index);
-  }
-
-  /** Records the first uncommitted destructive command of the term that it stops leading. */
-  void saveLastOwnCommit() {
-    Long firstIndex = destructiveIndexes.higher(commitIndex);
-    if (firstIndex != null) {
-      saveHardState(hardState.withLastOwnCommit(new LogPosition(hardState.term(), firstIndex - 1)));
-    }
-    destructiveIndexes.clear();
-  }
-
-  /**
-   * Returns the last entry that a replica of the catalog keeps if it is elected in {@code term}.
-   *
-   * <p>At the start of a history epoch, it drops its own uncommitted commands from the first
-   * destructive one on. A successor whose log is lost may have overwritten that command, and the
-   * partitions may have acknowledged data since that it would delete.
-   */
-  long getLastKeptIndex(long term) {
-    LogPosition last = getLastPosition();
-    LogPosition ownCommit = hardState.lastOwnCommit();
-    if (last.term() != ownCommit.term()
-        || HistoryEpochs.getEpochOfTerm(term) == HistoryEpochs.getEpochOfTerm(last.term())) {
-      return last.index();
-    }
-    long termStartIndex = findPossibleMatch(new LogPosition(last.term() - 1, last.index())) + 1;
-    long requiredIndex = Math.max(termStartIndex, latestMembership.position().index());
-    return Math.clamp(Math.max(ownCommit.index(), requiredIndex), commitIndex, last.index());
   }
 
   void setLostDataFlag() {

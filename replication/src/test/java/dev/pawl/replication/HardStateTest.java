@@ -16,8 +16,7 @@ class HardStateTest {
 
   @Test
   void everyFieldSurvivesEncoding() {
-    HardState state =
-        new HardState(1L << 60, true, List.of(3, 1), 7, new LogPosition(5, 6), ENTRIES);
+    HardState state = new HardState(1L << 60, true, List.of(3, 1), 7, ENTRIES);
 
     assertThat(HardState.decode(state.encode(), false)).isEqualTo(state);
     assertThat(HardState.decode(state.withLostDataFlag(false).encode(), true).hasLostData())
@@ -30,7 +29,7 @@ class HardStateTest {
     byte[] rejoining = HexFormat.of().parseHex("01050003");
 
     assertThat(HardState.decode(bootstrapped, true))
-        .isEqualTo(new HardState(5, false, List.of(1, 2), 0, LogPosition.ZERO, ENTRIES));
+        .isEqualTo(new HardState(5, false, List.of(1, 2), 0, ENTRIES));
     assertThat(HardState.decode(rejoining, true).hasLostData()).isTrue();
     assertThat(HardState.decode(rejoining, false).hasLostData()).isFalse();
   }
