@@ -117,7 +117,12 @@ final class ItemTranslator {
       if (item.isFilter() || sourcePartitionCount == partitioner.partitionCount()) {
         sink.accept(
             new SavedMark(
-                streamId, item.sourceId(), item.sequence(), item.checksum(), item.isFilter()),
+                streamId,
+                item.sourceId(),
+                item.sequence(),
+                item.checksum(),
+                item.isFilter(),
+                item.gaps()),
             partition);
         continue;
       }
@@ -126,7 +131,8 @@ final class ItemTranslator {
       if (item.sequence() != Sources.NO_SEQUENCE) {
         long filterId = Sources.getFilterId(item.sourceId(), sourcePartitionCount, sourcePartition);
         sink.accept(
-            new SavedMark(streamId, filterId, item.sequence(), item.checksum(), true), partition);
+            new SavedMark(streamId, filterId, item.sequence(), item.checksum(), true, item.gaps()),
+            partition);
       }
     }
   }

@@ -61,6 +61,8 @@ final class InputOptions {
   /** Only a send has this option, because nothing else recognizes a repeated sequence. */
   private @Nullable String sequenceField;
 
+  private @Nullable String sequenceEpochField;
+
   @Option(
       names = "--format",
       paramLabel = "jsonl|csv",
@@ -147,6 +149,16 @@ final class InputOptions {
     sequenceField = name;
   }
 
+  void setSequenceEpochField(String name) {
+    sequenceEpochField = name;
+  }
+
+  /** Returns whether an epoch field is named without a sequence field that differs from it. */
+  boolean hasEpochWithoutSequence() {
+    return sequenceEpochField != null
+        && (sequenceField == null || sequenceField.equals(sequenceEpochField));
+  }
+
   void setExpectedStream(StreamName name) {
     expectedStream = name.toString();
   }
@@ -185,13 +197,20 @@ final class InputOptions {
     }
     CsvOptions options =
         new CsvOptions(
-            delimiter, headerLine, allowsTotalRow, mayGrow, isVerbatim, sequenceField, quotes);
+            delimiter,
+            headerLine,
+            allowsTotalRow,
+            mayGrow,
+            isVerbatim,
+            sequenceField,
+            sequenceEpochField,
+            quotes);
     return new CsvRowReader(reader, keySource, options, ADVICE);
   }
 
   private ExtraFields getExtraFields(KeySource keySource) {
     if (sequenceField != null) {
-      return ExtraFields.ofSequence(sequenceField);
+      return ExtraFields.ofSequence(sequenceField, sequenceEpochField);
     }
     return keySource instanceof KeySource.Envelope
         ? ExtraFields.ofEnvelope(false)

@@ -77,6 +77,16 @@ final class SendCommand extends OneStreamCommand {
     input.setSequenceField(name);
   }
 
+  @Option(
+      names = "--sequence-epoch-field",
+      paramLabel = "NAME",
+      description =
+          "With --sequence-field, the column, field or path of fields whose number rises whenever a"
+              + " key's sequence starts again, such as a boot count.")
+  void setSequenceEpochField(String name) {
+    input.setSequenceEpochField(name);
+  }
+
   @Override
   void validateArguments() {
     if (Double.isNaN(messagesPerSecond) || messagesPerSecond <= 0) {
@@ -88,6 +98,8 @@ final class SendCommand extends OneStreamCommand {
                   ProducerOptions.MAX_DELIVERY_TIMEOUT.toSeconds(), getTimeout().toSeconds()));
     } else if (sourceName != null && sourceName.isEmpty()) {
       throw createUsageError("--source must not be empty");
+    } else if (input.hasEpochWithoutSequence()) {
+      throw createUsageError("--sequence-epoch-field needs --sequence-field, with another field");
     } else if (sourceName != null && input.hasSequences()) {
       throw createUsageError(
           "Pass only one of --source and --sequence-field, each of which makes a repeat safe");
@@ -101,7 +113,7 @@ final class SendCommand extends OneStreamCommand {
     boolean isRereadable = !InputOptions.isStandardInput(file) && Files.isRegularFile(file);
     long rowCount = isRereadable ? validateFile() : UNKNOWN_ROW_COUNT;
     String total = rowCount == UNKNOWN_ROW_COUNT ? "" : " of %,d".formatted(rowCount);
-    SendTracker tracker = new SendTracker(messagesPerSecond);
+    SendTracker tracker = new SendTracker(messagesPerSecond, sourceName != null);
     boolean isResumable = isResumable();
     ProducerOptions options =
         ProducerOptions.DEFAULT
@@ -132,7 +144,12 @@ final class SendCommand extends OneStreamCommand {
                 target.add(ephemeral, row.toMessage(), row.lineNumber());
               } else {
                 target.add(
-                    sequenced, streamId, row.messageSequence(), row.toMessage(), row.lineNumber());
+                    sequenced,
+                    streamId,
+                    row.sequenceEpoch(),
+                    row.messageSequence(),
+                    row.toMessage(),
+                    row.lineNumber());
               }
             });
       } else {

@@ -29,11 +29,15 @@ final class SendTracker implements SendCallback {
   private static final long MAX_BURST_NANOS = MILLISECONDS.toNanos(20);
 
   private final double intervalNanos;
+  private final boolean hasNamedSource;
   private final long startNanos = System.nanoTime();
   private final AtomicLongArray countsByStatus = new AtomicLongArray(SendStatus.values().length);
   private volatile @Nullable LineFailure firstFailure;
 
-  /** An expired sequence does not stop the sending, since every repeat would stop there too. */
+  /**
+   * An expired or reused sequence does not stop the sending, since every repeat would stop there
+   * too.
+   */
   private volatile @Nullable LineFailure firstExpiry;
 
   // Used by the command's thread only.
@@ -45,7 +49,8 @@ final class SendTracker implements SendCallback {
   private long sampleStartCount;
   private long previousSampleCount;
 
-  SendTracker(double messagesPerSecond) {
+  SendTracker(double messagesPerSecond, boolean hasNamedSource) {
+    this.hasNamedSource = hasNamedSource;
     intervalNanos = SECONDS.toNanos(1) / messagesPerSecond;
   }
 
@@ -86,7 +91,9 @@ final class SendTracker implements SendCallback {
 
   @Override
   public void onComplete(long lineNumber, SendStatus status, @Nullable Failure failure) {
-    if (failure != null && failure.code() == ErrorCode.SEQUENCE_EXPIRED) {
+    if (failure != null
+        && (failure.code() == ErrorCode.SEQUENCE_EXPIRED
+            || (failure.code() == ErrorCode.SOURCE_MISMATCH && !hasNamedSource))) {
       firstExpiry = keepEarlier(firstExpiry, new LineFailure(lineNumber, failure));
     } else if (failure != null) {
       firstFailure = keepEarlier(firstFailure, new LineFailure(lineNumber, failure));
@@ -139,7 +146,7 @@ final class SendTracker implements SendCallback {
     if (expiry != null) {
       throw new PawlException(
           expiry.failure().code(),
-          "line %d: %s\n%,d messages were rejected for this reason, and all others are acknowledged."
+          "line %d: %s\n%,d messages were rejected for their sequences, and all others are acknowledged."
               .formatted(
                   expiry.lineNumber(), expiry.failure().message(), getCount(SendStatus.REJECTED)));
     }

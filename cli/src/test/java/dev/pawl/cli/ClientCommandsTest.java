@@ -65,9 +65,7 @@ class ClientCommandsTest extends ClientCommandsTestBase {
   @Test
   void aSequenceFieldAppliesEachRowOnceAcrossOverlappingFiles() throws IOException {
     String first = writeFile("first.csv", "id,Report\nbus,2\nbus,1\nvan,1\n").toString();
-    String second =
-        writeFile("second.jsonl", "{\"id\":\"bus\",\"report\":1}\n{\"id\":\"bus\",\"report\":3}\n")
-            .toString();
+    String second = writeFile("second.csv", "id;Report\nbus;1\nbus;3\n").toString();
     String[] send = {"send", stream, "--key-field", "id", "--json", "--sequence-field"};
 
     assertThat(run(concatenate(send, "absent", "--file", first)).err())

@@ -145,7 +145,11 @@ final class Ledger {
     DetachedMessage message = batch.detach(index);
     Chain chain = message.chain();
     if (!isRetriable || findEarlierFailure(message) != null) {
-      fail(message, failure);
+      fail(
+          message,
+          message.callback() instanceof SequencedSend
+              ? SequencedSend.explainRefusal(failure)
+              : failure);
       return;
     }
     if (chain.backlog == null) {

@@ -4,6 +4,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Utf8;
 import dev.pawl.protocol.WireWriter;
@@ -90,6 +91,13 @@ public final class Message {
 
   void write(WireWriter writer) {
     writer.writeSized(key, keyOffset, keyLength).writeSized(payload, payloadOffset, payloadLength);
+  }
+
+  void writeSequenced(WireWriter writer, int headerOffset, SequencedSend send) {
+    writer.writeSized(key, keyOffset, keyLength);
+    MessageCursor.beginSequencedPayload(
+            writer, headerOffset, send.sequenceEpoch, send.previousSequenceEpoch, payloadLength)
+        .writeRaw(payload, payloadOffset, payloadLength);
   }
 
   private static Failure createTooLarge(String part, int size, int limit) {

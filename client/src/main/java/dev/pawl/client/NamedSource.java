@@ -1,17 +1,11 @@
 package dev.pawl.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
-import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.SequenceGap;
 import dev.pawl.protocol.Sources;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,17 +16,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Sequences must rise, and may have gaps. After a restart, the caller opens the same name and
  * sends the same messages again from any point that is not after its first unacknowledged one.
  * Those at or below their partition's mark end as {@link SendStatus#DUPLICATE} at once. The
- * exception is one that failed in this {@link Producer}, and that the caller skipped after a
- * reopen: it is rejected with {@link ErrorCode#SEQUENCE_EXPIRED}.
+ * exception is one that lies between the sequences that two opens applied in its partition: it was
+ * skipped, and is rejected with {@link ErrorCode#SEQUENCE_EXPIRED}. See {@link SequenceGap}.
  *
  * <p>A message that was overtaken would later pass as a duplicate. So when a message fails, when
  * {@link #trySend} returns false, or when {@link #send} is interrupted, later messages for the same
  * partition fail until it is sent again. To go on, wait for the pending sends to end, and then send
  * all the failed ones again in order, or open the source again. A message past {@link
  * Message#checkLimits} makes the send throw instead, and holds up no other.
- *
- * <p>A partition that was unavailable at the open is opened by its first message. Its messages wait
- * for that for up to the delivery timeout, while those for other partitions go on.
  *
  * <p>If the input differs at a mark, this and every later send fails with {@link
  * ErrorCode#SOURCE_MISMATCH}. That shows only when the input reaches the mark. A caller that can
@@ -49,19 +40,11 @@ public final class NamedSource extends Source {
               + MAX_UNAPPLIED_COUNT
               + " messages of this source have failed; open it again");
 
-  private static final SourceMark UNOPENED =
-      new SourceMark(Sources.NO_EPOCH, Sources.NO_SEQUENCE, 0, 0, List.of());
-
   private final long sourceId;
   private final long epoch;
 
-  /** By partition - 1. A partition that is not open yet has {@link #UNOPENED}. */
+  /** By partition - 1. */
   private final List<SourceMark> marks;
-
-  /** Null if every partition was open from the start. */
-  private @Nullable SourceOpen open;
-
-  private Map<Integer, DeferredSends> deferredByPartition = Map.of();
 
   /** By partition - 1: whether the caller has sent a message below the mark, but not the mark's. */
   private final boolean[] isReplaying;
@@ -84,49 +67,9 @@ public final class NamedSource extends Source {
     marks.forEach(this::addFilters);
   }
 
-  static NamedSource of(Sender sender, SourceOpen open, SourceOpen.Opened<SourceMark> opened) {
-    List<SourceMark> marks = new ArrayList<>();
-    opened
-        .replies()
-        .forEach(reply -> marks.add(SourceOpen.hasSucceeded(reply) ? reply.join() : UNOPENED));
-    NamedSource source =
-        new NamedSource(sender, open.streamId(), open.sourceId(), opened.epoch(), marks);
-    if (marks.contains(UNOPENED)) {
-      source.open = open;
-      source.deferredByPartition = new HashMap<>();
-    }
-    return source;
-  }
-
-  /**
-   * Returns the last applied message of each partition when it was opened, from partition 1 on. It
-   * first opens any partition that was unavailable, and throws if one stays so for the delivery
-   * timeout.
-   */
+  /** Returns the last applied message of each partition when it was opened, from partition 1 on. */
   public List<SourceMark> getMarks() {
-    if (open == null) {
-      return Collections.unmodifiableList(marks);
-    }
-    List<CompletableFuture<SourceMark>> replies = new ArrayList<>();
-    for (int partition = 1; partition <= marks.size(); partition++) {
-      SourceMark mark = findMark(partition);
-      replies.add(
-          mark == null ? openPartition(partition) : CompletableFuture.completedFuture(mark));
-    }
-    List<SourceMark> opened = PawlClient.await(PawlClient.collectResults(replies));
-    synchronized (sender) {
-      for (int partition = 1; partition <= marks.size(); partition++) {
-        setFirstMark(partition, opened.get(partition - 1));
-      }
-      return List.copyOf(marks);
-    }
-  }
-
-  /** Returns one element of {@link #getMarks} without waiting, or null if it is not known yet. */
-  public @Nullable SourceMark findMark(int partition) {
-    synchronized (sender) {
-      return isOpen(partition) ? marks.get(partition - 1) : null;
-    }
+    return marks;
   }
 
   /**
@@ -174,18 +117,13 @@ public final class NamedSource extends Source {
     if (filterCheck != null) {
       compareWithFilters(filterCheck, chain, sequence, checksum, message);
     }
-    if (fatalFailure == null && isDeferring(chain)) {
-      defer(chain).add(sequence, checksum, message, callback, tag);
-      return;
-    }
     SourceMark mark = marks.get(chain.partition - 1);
     compareWithMark(chain.partition - 1, mark, sequence, checksum);
     if (fatalFailure != null) {
       refuse(chain, sequence, fatalFailure, callback, tag);
-    } else if (sequence < mark.sequence()
-        && sender.getSkippedSequences().isSkipped(chain, sequence)) {
+    } else if (isSkipped(mark, sequence, message)) {
       String reason =
-          "sequence %d failed and was then skipped, so it cannot apply after sequence %d"
+          "sequence %d was skipped when the source was opened again, so it cannot apply after sequence %d"
               .formatted(sequence, mark.sequence());
       sender.complete(
           callback, tag, SendStatus.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
@@ -195,8 +133,15 @@ public final class NamedSource extends Source {
       admitAfterFailure(chain, chain.unapplied, sequence, checksum, message, callback, tag);
     } else if (sequence > chain.lastSequence) {
       chain.unapplied = null;
-      sender.getSkippedSequences().onSend(chain, chain.lastSequence, sequence);
-      sender.append(chain, epoch, chain.lastSequence, sequence, checksum, message, callback, tag);
+      sender.append(
+          chain,
+          getEpoch(chain, chain.lastSequence),
+          chain.lastSequence,
+          sequence,
+          checksum,
+          message,
+          callback,
+          tag);
     } else if (chain.unapplied != null
         && chain.unapplied.isAcknowledgedRepeat(sequence, chain.lastSequence)) {
       sender.complete(callback, tag, SendStatus.DUPLICATE, null);
@@ -211,11 +156,7 @@ public final class NamedSource extends Source {
     if (filterCheck != null) {
       filterCheck.onSequence(sequence);
     }
-    if (fatalFailure == null && isDeferring(chain)) {
-      defer(chain).addUnsent(sequence);
-    } else {
-      reservePosition(chain, sequence);
-    }
+    reservePosition(chain, sequence);
   }
 
   @Override
@@ -223,57 +164,20 @@ public final class NamedSource extends Source {
     addUnapplied(message.chain(), message.sequence(), message.previousSequence());
   }
 
-  private boolean isOpen(int partition) {
-    return marks.get(partition - 1).epoch() != UNOPENED.epoch();
-  }
-
-  private boolean isDeferring(Chain chain) {
-    return open != null
-        && (!isOpen(chain.partition) || deferredByPartition.containsKey(chain.partition));
-  }
-
-  private CompletableFuture<SourceMark> openPartition(int partition) {
-    return requireNonNull(open).openPartition(partition, epoch, sender.getDeliveryTimeout());
-  }
-
-  /**
-   * Returns the sends that wait for the chain's partition, and makes sure that it is being opened.
-   */
-  private DeferredSends defer(Chain chain) {
-    DeferredSends deferred =
-        deferredByPartition.computeIfAbsent(
-            chain.partition, partition -> new DeferredSends(this, chain));
-    if (!deferred.isOpening) {
-      deferred.isOpening = true;
-      sender.awaitCall(
-          openPartition(chain.partition),
-          (mark, error) -> onOpenEnded(chain.partition, deferred, mark, error));
+  private boolean isSkipped(SourceMark mark, long sequence, Message message) {
+    if (sequence >= mark.sequence() || !SequenceGap.isInAny(mark.gaps(), sequence)) {
+      return false;
     }
-    return deferred;
+    long keyHash = message.computeKeyHash(sender.getPartitioner(), streamId);
+    return mark.filters().stream().noneMatch(filter -> filter.coversMessage(keyHash, sequence));
   }
 
-  private void onOpenEnded(
-      int partition, DeferredSends deferred, @Nullable SourceMark mark, @Nullable Throwable error) {
-    deferred.isOpening = false;
-    if (mark != null) {
-      setFirstMark(partition, mark);
-      deferredByPartition.remove(partition);
-      deferred.admitAll();
-      return;
-    }
-    deferred.rejectAll(Retries.describeUnsent((PawlException) requireNonNull(error)));
-    if (deferred.getSize() > MAX_UNAPPLIED_COUNT) {
-      fatalFailure = TOO_MANY_UNAPPLIED;
-    }
-  }
-
-  /** A later reply may already include this producer's own messages. */
-  private void setFirstMark(int partition, SourceMark mark) {
-    if (!isOpen(partition)) {
-      marks.set(partition - 1, mark);
-      addFilters(mark);
-      getChain(partition).lastSequence = mark.sequence();
-    }
+  /** Returns the epoch field of the message that follows {@code previousSequence}. */
+  private long getEpoch(Chain chain, long previousSequence) {
+    SourceMark mark = marks.get(chain.partition - 1);
+    return mark.keepsGaps() && previousSequence == mark.sequence()
+        ? epoch | Sources.FIRST_OF_OPEN
+        : epoch;
   }
 
   /**
@@ -292,8 +196,15 @@ public final class NamedSource extends Source {
       chain.fault = null;
       unappliedCount--;
       long previousSequence = unapplied.removeFirst();
-      sender.getSkippedSequences().onSend(chain, previousSequence, sequence);
-      sender.append(chain, epoch, previousSequence, sequence, checksum, message, callback, tag);
+      sender.append(
+          chain,
+          getEpoch(chain, previousSequence),
+          previousSequence,
+          sequence,
+          checksum,
+          message,
+          callback,
+          tag);
       return;
     }
     reservePosition(chain, sequence);
@@ -308,7 +219,7 @@ public final class NamedSource extends Source {
   }
 
   /** Makes a new message that is not being sent the predecessor of the next one. */
-  void reservePosition(Chain chain, long sequence) {
+  private void reservePosition(Chain chain, long sequence) {
     if (sequence > chain.lastSequence) {
       addUnapplied(chain, sequence, chain.lastSequence);
       chain.lastSequence = sequence;
@@ -316,7 +227,7 @@ public final class NamedSource extends Source {
   }
 
   private void addUnapplied(Chain chain, long sequence, long previousSequence) {
-    sender.getSkippedSequences().onFailure(chain, sequence);
+
     if (fatalFailure != null) {
       return;
     }
@@ -358,8 +269,8 @@ public final class NamedSource extends Source {
   private void compareWithFilters(
       FilterCheck check, Chain chain, long sequence, int checksum, Message message) {
     check.onSequence(sequence);
-    // A group's log may be compacted, and deferred messages arrive here out of order.
-    if (open == null && (epoch & Sources.OPEN_ON_DEMAND) == 0) {
+    // A group's log may be compacted.
+    if ((epoch & Sources.OPEN_ON_DEMAND) == 0) {
       check.awaitFilters(
           marks.get(chain.partition - 1).filters(),
           message.computeKeyHash(sender.getPartitioner(), streamId),

@@ -47,7 +47,8 @@ final class PooledBatch {
       StreamMessage next = messages.get(index);
       if (next.hasSequence()) {
         SequencedSend send =
-            sequencedSource.createSend(next.streamId(), next.sequence(), next.message(), callback);
+            sequencedSource.createSend(
+                next.streamId(), next.sequenceEpoch(), next.sequence(), next.message(), callback);
         sequencedSends[index] = send;
         partitions[index] = sequencedSource.getPartition(send);
       } else {

@@ -54,8 +54,8 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
-   * Opens a named source on every available partition, which fences any earlier producer of that
-   * name there. A partition that does not answer within 2 s is opened by its first message.
+   * Opens a named source on every partition, which fences any earlier producer of that name. It
+   * fails if a partition stays unavailable for the client's timeout.
    */
   public NamedSource openSource(int streamId, String name) {
     return PawlClient.await(openSourceAsync(streamId, name));
@@ -64,13 +64,20 @@ public final class Producer implements AutoCloseable {
   /** Like {@link #openSource}, without blocking. */
   public CompletableFuture<NamedSource> openSourceAsync(int streamId, String name) {
     SourceOpen open = SourceOpen.of(client, streamId, name);
-    return open.openAvailablePartitions().thenApply(opened -> NamedSource.of(sender, open, opened));
+    return open.openAllPartitions()
+        .thenApply(
+            opened ->
+                new NamedSource(
+                    sender,
+                    streamId,
+                    open.sourceId(),
+                    opened.epoch(),
+                    List.copyOf(opened.replies())));
   }
 
   /**
    * Opens a name in one stream or, with {@link PartitionRequest#ALL_STREAMS}, in all that the token
-   * reaches, without blocking. Unlike {@link #openSource}, it creates no mark, and needs every
-   * partition.
+   * reaches, without blocking. Unlike {@link #openSource}, it creates no mark, and records no gaps.
    */
   public CompletableFuture<SourceGroup> openSourceGroup(int streamId, String name) {
     return openSourceGroup(streamId, name, /* isRetry= */ false);
@@ -93,8 +100,7 @@ public final class Producer implements AutoCloseable {
     SourceOpen open = SourceOpen.of(client, streamId, name);
     return open.openExistingMarks(isRetry)
         .thenApply(
-            opened ->
-                new SourceGroup(sender, open.sourceId(), opened.epoch(), opened.joinReplies()));
+            opened -> new SourceGroup(sender, open.sourceId(), opened.epoch(), opened.replies()));
   }
 
   /**

@@ -63,7 +63,17 @@ public final class SendBuffer implements AutoCloseable {
 
   /** Like {@link #add(EphemeralSource, Message, long)}, for {@link SequencedSource#send}. */
   public void add(SequencedSource source, int streamId, long sequence, Message message, long tag) {
-    SequencedSend send = source.createSend(streamId, sequence, message, callback);
+    add(source, streamId, 0, sequence, message, tag);
+  }
+
+  public void add(
+      SequencedSource source,
+      int streamId,
+      long sequenceEpoch,
+      long sequence,
+      Message message,
+      long tag) {
+    SequencedSend send = source.createSend(streamId, sequenceEpoch, sequence, message, callback);
     addEntry(source, source.getPartition(send), sequence, 0, message, send, tag);
   }
 

@@ -6,20 +6,17 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +50,12 @@ final class Sender {
 
   // Guarded by this object's monitor.
   private final Ledger ledger;
-  private final SkippedSequences skippedSequences = new SkippedSequences();
+
   private final Linger linger;
   private final BatchPool pool;
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
   private final Set<Connection> unflushed = new HashSet<>();
-  private final IdentityHashMap<CompletableFuture<?>, Consumer<Throwable>> awaitedCalls =
-      new IdentityHashMap<>();
   private long submitTimeMillis;
   private long nextSequence;
   private long nextTransmitNanos = System.nanoTime();
@@ -104,37 +99,8 @@ final class Sender {
     return router.getStreamOwners().getOwnerId(streamId);
   }
 
-  /** Needs the lock. */
-  SkippedSequences getSkippedSequences() {
-    return skippedSequences;
-  }
-
   SourceEpochs getEpochs() {
     return epochs;
-  }
-
-  /** Needs the lock. */
-  Ledger getLedger() {
-    return ledger;
-  }
-
-  /**
-   * Passes the outcome of {@code call} to {@code action}, under the lock. A stop fails the call.
-   * Needs the lock.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  <R> void awaitCall(
-      CompletableFuture<R> call, BiConsumer<@Nullable R, @Nullable Throwable> action) {
-    awaitedCalls.put(call, error -> action.accept(null, error));
-    call.whenComplete(
-        (reply, error) ->
-            postAnswer(
-                () -> {
-                  if (awaitedCalls.remove(call) != null) {
-                    submitTimeMillis = Threads.getMonotonicMillis();
-                    action.accept(reply, error);
-                  }
-                }));
   }
 
   Duration getDeliveryTimeout() {
@@ -272,15 +238,15 @@ final class Sender {
         backlog == null
             ? getQueue(chain.partition).getOpenBatch()
             : new Batch(BatchPool.MIN_CAPACITY_BYTES);
-    message.write(
+    int headerOffset = batch.getBody().getSize();
+    WireWriter body =
         MessageCursor.writeHeader(
-            batch.getBody(),
-            streamId,
-            chain.sourceId,
-            epoch,
-            previousSequence,
-            sequence,
-            checksum));
+            batch.getBody(), streamId, chain.sourceId, epoch, previousSequence, sequence, checksum);
+    if (callback instanceof SequencedSend send) {
+      message.writeSequenced(body, headerOffset, send);
+    } else {
+      message.write(body);
+    }
     batch.noteHeader(epoch, previousSequence);
     int flags = chain.mayBeApplied(sequence) ? Batch.MAY_BE_APPLIED : 0;
     ledger.reserve(
@@ -397,8 +363,6 @@ final class Sender {
     callerTurnsEndMillis = 0;
     applyAnswers();
     if (isStopped) {
-      awaitedCalls.values().forEach(onFailure -> onFailure.accept(CLOSED.toException()));
-      awaitedCalls.clear();
       expire(Long.MAX_VALUE, lastFailure -> CLOSED);
     }
     return transmit();

@@ -17,6 +17,9 @@ final class SequencedSend implements SendCallback {
   static final class Key {
     long lastSequence = Sources.NO_SEQUENCE;
 
+    /** The sequence epoch of the last and of the highest sequence. */
+    long sequenceEpoch;
+
     /**
      * Means nothing without a last sequence, but must then differ from {@link Sources#NO_EPOCH}.
      */
@@ -50,6 +53,7 @@ final class SequencedSend implements SendCallback {
 
   final int streamId;
   final long keyHash;
+  final long sequenceEpoch;
 
   /** See {@link StreamOwners}. */
   final Integer ownerId;
@@ -63,10 +67,18 @@ final class SequencedSend implements SendCallback {
   /** See {@link OrderTag}. */
   long position;
 
+  long previousSequenceEpoch;
+
   /** Null until the message is appended to a chain. */
   @Nullable Key key;
 
-  SequencedSend(SequencedSource source, int streamId, long keyHash, SendCallback callback) {
+  SequencedSend(
+      SequencedSource source,
+      int streamId,
+      long keyHash,
+      long sequenceEpoch,
+      SendCallback callback) {
+    this.sequenceEpoch = sequenceEpoch;
     this.source = source;
     this.streamId = streamId;
     this.keyHash = keyHash;
@@ -82,6 +94,16 @@ final class SequencedSend implements SendCallback {
   /** Returns this message's failure if an earlier message of its key has failed, or else null. */
   @Nullable Failure findEarlierFailure() {
     return key != null && key.failedOrdinal < ordinal ? key.describeForLaterMessage() : null;
+  }
+
+  /**
+   * A node of release 0.2.0 takes a message with a sequence epoch for one with a negative sequence.
+   */
+  static Failure explainRefusal(Failure failure) {
+    return failure.code() == ErrorCode.INVALID_ARGUMENT
+            && failure.message().startsWith("sequence -")
+        ? Sources.SEQUENCE_EPOCH_UNSUPPORTED
+        : failure;
   }
 
   /** Ends the message, and returns the caller's callback. */

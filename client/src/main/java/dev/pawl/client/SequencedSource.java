@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends messages that the caller numbers within their stream and key, such as by a device's
  * counter. Each sequence applies once, whichever client repeats it and however late. Sequences may
- * come in any order. Thread-safe.
+ * come in any order. A counter that restarts needs a new <em>sequence epoch</em>, such as a boot
+ * count, which is part of the identity. Thread-safe.
  *
  * <p>A source can serve any number of streams. Partitions store nothing for it, so one for each
  * request is cheap. It applies a key's messages in the order of sending.
  *
  * <p>When a message fails, so does every later one of its key through this source, and no other.
  * Send them again through a new source, which is safe also after {@link SendStatus#UNKNOWN}. The
- * exception is {@link ErrorCode#SEQUENCE_EXPIRED}, which is final and holds up no other message.
+ * exceptions are {@link ErrorCode#SEQUENCE_EXPIRED} and {@link ErrorCode#SOURCE_MISMATCH}, which
+ * are final and hold up no other message.
  */
 public final class SequencedSource extends Source {
   /** Bounds the memory for failed keys at about 10 MB. */
@@ -48,39 +50,68 @@ public final class SequencedSource extends Source {
    * @throws IllegalArgumentException if {@code sequence} is negative
    */
   public CompletableFuture<SendResult> send(int streamId, long sequence, Message message) {
+    return send(streamId, 0, sequence, message);
+  }
+
+  /** Like {@link #send(int, long, Message)}, whose {@code sequenceEpoch} is 0. */
+  public CompletableFuture<SendResult> send(
+      int streamId, long sequenceEpoch, long sequence, Message message) {
     SendFuture future = new SendFuture();
-    send(streamId, sequence, message, future, 0);
+    send(streamId, sequenceEpoch, sequence, message, future, 0);
     return future;
   }
 
   /** Like {@link #send(int, long, Message)}, with a callback instead of a future. */
   public void send(int streamId, long sequence, Message message, SendCallback callback, long tag) {
-    submit(streamId, sequence, message, callback, tag, /* mayBlock= */ true);
+    send(streamId, 0, sequence, message, callback, tag);
+  }
+
+  public void send(
+      int streamId,
+      long sequenceEpoch,
+      long sequence,
+      Message message,
+      SendCallback callback,
+      long tag) {
+    submit(streamId, sequenceEpoch, sequence, message, callback, tag, /* mayBlock= */ true);
   }
 
   /** Sends without waiting. Returns false, with no effect, if the share is full. */
   public boolean trySend(
       int streamId, long sequence, Message message, SendCallback callback, long tag) {
-    return submit(streamId, sequence, message, callback, tag, /* mayBlock= */ false);
+    return trySend(streamId, 0, sequence, message, callback, tag);
+  }
+
+  public boolean trySend(
+      int streamId,
+      long sequenceEpoch,
+      long sequence,
+      Message message,
+      SendCallback callback,
+      long tag) {
+    return submit(streamId, sequenceEpoch, sequence, message, callback, tag, /* mayBlock= */ false);
   }
 
   private boolean submit(
       int streamId,
+      long sequenceEpoch,
       long sequence,
       Message message,
       SendCallback callback,
       long tag,
       boolean mayBlock) {
-    SequencedSend send = createSend(streamId, sequence, message, callback);
+    SequencedSend send = createSend(streamId, sequenceEpoch, sequence, message, callback);
     return sender.submit(this, getPartition(send), sequence, 0, message, send, tag, mayBlock);
   }
 
-  SequencedSend createSend(int streamId, long sequence, Message message, SendCallback callback) {
-    if (sequence < 0) {
-      throw new IllegalArgumentException("sequence " + sequence + " must not be negative");
+  SequencedSend createSend(
+      int streamId, long sequenceEpoch, long sequence, Message message, SendCallback callback) {
+    if (sequence < 0 || sequenceEpoch < 0) {
+      throw new IllegalArgumentException(
+          "sequence " + sequence + " and sequenceEpoch " + sequenceEpoch + " must not be negative");
     }
     long keyHash = message.computeKeyHash(sender.getPartitioner(), streamId);
-    return new SequencedSend(this, streamId, keyHash, callback);
+    return new SequencedSend(this, streamId, keyHash, sequenceEpoch, callback);
   }
 
   int getPartition(SequencedSend send) {
@@ -110,6 +141,7 @@ public final class SequencedSource extends Source {
     send.key = key;
     send.ordinal = sender.createSequence();
     send.position = key.nextPosition++;
+    send.previousSequenceEpoch = key.sequenceEpoch;
     key.pendingCount++;
     sender.append(
         chain,
@@ -122,7 +154,11 @@ public final class SequencedSource extends Source {
         send,
         tag);
     key.lastSequence = sequence;
-    key.highestSequence = Math.max(key.highestSequence, sequence);
+    key.highestSequence =
+        send.sequenceEpoch == key.sequenceEpoch
+            ? Math.max(key.highestSequence, sequence)
+            : sequence;
+    key.sequenceEpoch = send.sequenceEpoch;
   }
 
   @Override
@@ -132,7 +168,9 @@ public final class SequencedSource extends Source {
 
   /** Learns that a message of {@code key} that was appended to a chain has ended. */
   void onEnded(SequencedSend send, SequencedSend.Key key, @Nullable Failure failure) {
-    if (failure == null || failure.code() == ErrorCode.SEQUENCE_EXPIRED) {
+    if (failure == null
+        || failure.code() == ErrorCode.SEQUENCE_EXPIRED
+        || failure.code() == ErrorCode.SOURCE_MISMATCH) {
       key.answeredPosition = Math.max(key.answeredPosition, send.position);
     } else if (send.ordinal < key.failedOrdinal) {
       failedKeyCount += key.failure == null ? 1 : 0;

@@ -40,6 +40,7 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.SendResults;
 import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.SequenceGap;
 import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
@@ -132,6 +133,7 @@ final class FakeCluster implements AutoCloseable {
   private final List<FakeNode> nodes = new ArrayList<>();
   private final int[] leaderIds = new int[PARTITION_COUNT + 1];
   private final Map<MarkKey, SourceMark> marks = new HashMap<>();
+  private final Map<MarkKey, List<SequenceGap>> gaps = new HashMap<>();
   private final Map<String, Set<Long>> sequencesByKey = new HashMap<>();
   private final Set<String> verifiedPositions = new HashSet<>();
   private final List<List<Output>> outputsByPartition = new ArrayList<>();
@@ -308,7 +310,8 @@ final class FakeCluster implements AutoCloseable {
     }
     MarkKey key = new MarkKey(partition, message.getStreamId(), message.getSourceId());
     SourceMark mark = marks.getOrDefault(key, NO_MARK);
-    if (Sources.isNamed(key.sourceId()) && message.getEpoch() != mark.epoch()) {
+    boolean isNamed = Sources.isNamed(key.sourceId());
+    if (isNamed && (message.getEpoch() & ~Sources.FIRST_OF_OPEN) != mark.epoch()) {
       throw new PawlException(ErrorCode.SOURCE_FENCED, "fenced");
     } else if (message.getSequence() == mark.sequence()
         && message.getChecksum() != mark.checksum()) {
@@ -321,10 +324,18 @@ final class FakeCluster implements AutoCloseable {
       throw new PawlException(ErrorCode.SOURCE_EXPIRED, "expired");
     }
     addOutput(partition, message);
+    if (isNamed && message.getEpoch() != mark.epoch()) {
+      gaps.putIfAbsent(key, new ArrayList<>());
+      gaps.get(key).add(new SequenceGap(mark.sequence(), message.getSequence()));
+    }
     marks.put(
         key,
         new SourceMark(
-            message.getEpoch(), message.getSequence(), message.getChecksum(), 0, List.of()));
+            isNamed ? mark.epoch() : message.getEpoch(),
+            message.getSequence(),
+            message.getChecksum(),
+            0,
+            List.of()));
     return Outcome.APPLIED;
   }
 
@@ -406,7 +417,16 @@ final class FakeCluster implements AutoCloseable {
       MarkKey key = new MarkKey(group, open.streamId(), open.sourceId());
       SourceMark mark = marks.getOrDefault(key, NO_MARK);
       long epoch = Math.max(open.epoch(), mark.epoch());
-      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum(), 0, restoredFilters));
+      marks.put(
+          key,
+          new SourceMark(
+              epoch,
+              mark.sequence(),
+              mark.checksum(),
+              0,
+              restoredFilters,
+              List.copyOf(gaps.getOrDefault(key, List.of())),
+              /* keepsGaps= */ true));
       return marks.get(key);
     } else if (request instanceof ClaimIdempotencyKey claim) {
       MarkKey key = new MarkKey(group, claim.streamId(), claim.keyId());

@@ -4,16 +4,17 @@ import static dev.pawl.client.SendStatus.APPLIED;
 import static dev.pawl.client.SendStatus.DUPLICATE;
 import static dev.pawl.client.SendStatus.REJECTED;
 import static dev.pawl.client.SendStatus.UNKNOWN;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.SourceFilter;
-import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,67 +103,19 @@ class NamedSourceTest extends FakeClusterTestBase {
   }
 
   @Test
-  void unavailablePartitionsHoldUpOnlyTheirOwnMessages() {
-    String otherKey =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "key" + index)
-            .filter(
-                key -> getPartition(1, key) != 1 && getPartition(1, key) != getPartition(1, "key"))
-            .findFirst()
-            .orElseThrow();
-    assertEnds(send(client.createProducer().openSource(1, "file"), 1), APPLIED, null);
-    cluster.unavailablePartitions.addAll(List.of(1, getPartition(1, "key")));
-
-    NamedSource source = client.createProducer().openSource(1, "file");
-    CompletableFuture<SendResult> repeated = send(source, 1);
-    CompletableFuture<SendResult> deferred = send(source, 2);
-    assertEnds(source.send(3, 0, createMessage(otherKey, 3)), APPLIED, null);
-    assertThat(deferred).isNotDone();
-    assertThat(source.findMark(1)).isNull();
-
-    cluster.unavailablePartitions.clear();
-    assertThat(source.getMarks().get(getPartition(1, "key") - 1).sequence()).isEqualTo(1);
-    assertEnds(repeated, DUPLICATE, null);
-    assertEnds(deferred, APPLIED, null);
-    assertThat(cluster.getPayloads()).containsExactlyInAnyOrder("1", "2", "3");
-  }
-
-  @Test
-  @ExpectedFailure(value = "C9", message = "status of the earlier producer's message")
-  void openFencesTheEarlierProducerInAnUnavailablePartition() {
+  void openSucceedsOnlyOnceItHasFencedTheEarlierProducerInEveryPartition() {
     NamedSource earlier = client.createProducer().openSource(1, "file");
     cluster.unopenablePartitions.add(getPartition(1, "key"));
-    client.createProducer().openSource(1, "file");
 
-    assertThat(send(earlier, 1).join().status())
-        .as("status of the earlier producer's message")
-        .isEqualTo(REJECTED);
-  }
+    CompletableFuture<NamedSource> open = client.createProducer().openSourceAsync(1, "file");
+    assertThatThrownBy(() -> open.get(3, SECONDS)).isInstanceOf(TimeoutException.class);
+    assertEnds(send(earlier, 1), APPLIED, null);
+    cluster.unopenablePartitions.clear();
+    NamedSource later = open.join();
 
-  @Test
-  void messageThatTimedOutBeforeItsPartitionOpenedIsNotSkipped() {
-    cluster.unavailablePartitions.add(getPartition(1, "key"));
-    NamedSource source =
-        client
-            .createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(2)))
-            .openSource(1, "file");
-    assertEnds(send(source, 1), REJECTED, ErrorCode.UNAVAILABLE);
-
-    cluster.unavailablePartitions.clear();
-    assertEnds(send(source, 2), REJECTED, ErrorCode.OUT_OF_ORDER);
-    assertEnds(send(source, 1), APPLIED, null);
-    assertEnds(send(source, 2), APPLIED, null);
-    assertThat(cluster.getPayloads()).containsExactly("1", "2");
-  }
-
-  @Test
-  void abortRejectsMessagesThatWaitForTheirPartitionToOpen() {
-    cluster.unavailablePartitions.add(getPartition(1, "key"));
-    Producer producer = client.createProducer();
-    CompletableFuture<SendResult> deferred = send(producer.openSource(1, "file"), 1);
-
-    producer.abort();
-    assertEnds(deferred, REJECTED, ErrorCode.UNAVAILABLE);
+    assertEnds(send(earlier, 2), REJECTED, ErrorCode.SOURCE_FENCED);
+    assertEnds(send(later, 1), DUPLICATE, null);
+    assertEnds(send(later, 2), APPLIED, null);
   }
 
   @Test
@@ -182,7 +135,6 @@ class NamedSourceTest extends FakeClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "known/09", message = "status of the skipped sequence")
   void skippedSequenceIsNoDuplicateForAnotherProducer() {
     Producer producer = client.createProducer();
     cluster.refusedPayloads.add("1");

@@ -230,7 +230,8 @@ class ProducerTest extends FakeClusterTestBase {
         changed.send(6, 0, createMessage("other", "y")), REJECTED, ErrorCode.SOURCE_MISMATCH);
 
     NamedSource skipping = producer.openSource(1, "file");
-    assertEnds(skipping.send(4, 0, createMessage("key", "x")), DUPLICATE, null);
+    assertEnds(
+        skipping.send(4, 0, createMessage("key", "x")), REJECTED, ErrorCode.SEQUENCE_EXPIRED);
     assertEnds(skipping.send(6, 0, createMessage("key", "y")), REJECTED, ErrorCode.SOURCE_MISMATCH);
     assertThat(cluster.getPayloads()).containsExactly("a");
   }

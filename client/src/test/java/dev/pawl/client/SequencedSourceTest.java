@@ -88,7 +88,7 @@ class SequencedSourceTest extends FakeClusterTestBase {
           ErrorCode.SEQUENCE_EXPIRED);
       assertEnds(source.send(1, 2, createMessage("k", "b")), SendStatus.APPLIED, null);
       assertThatThrownBy(() -> source.send(1, -1, createMessage("k", "c")))
-          .hasMessage("sequence -1 must not be negative");
+          .hasMessage("sequence -1 and sequenceEpoch 0 must not be negative");
     }
   }
 

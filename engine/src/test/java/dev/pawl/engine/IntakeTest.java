@@ -92,7 +92,7 @@ class IntakeTest {
     fixture.restart();
 
     assertThat(fixture.call(new OpenSource(1, source, 6, null)))
-        .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0, List.of()));
+        .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0, List.of(), List.of(), true));
     assertThat(send(source, 5, 1, "append b")).startsWith("SOURCE_FENCED");
   }
 

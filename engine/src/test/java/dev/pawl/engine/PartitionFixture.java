@@ -268,6 +268,39 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     return lastRequestId;
   }
 
+  /** Like {@link #sendSequenced}, with a sequence epoch. */
+  String sendInEpoch(String key, long sequenceEpoch, long sequence, String script) {
+    return sendInEpoch(key, 0, Sources.NO_SEQUENCE, sequenceEpoch, sequence, script);
+  }
+
+  String sendInEpoch(
+      String key,
+      long previousEpoch,
+      long previousSequence,
+      long sequenceEpoch,
+      long sequence,
+      String script) {
+    WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.SEND, ++lastRequestId, 1);
+    MessageCursor.writeHeader(
+        frame,
+        1,
+        Sources.SEQUENCED_ID,
+        previousSequence,
+        previousSequence,
+        sequence,
+        OrderTag.NONE);
+    byte[] payload = script.getBytes(UTF_8);
+    MessageCursor.beginSequencedPayload(
+            frame.writeString(key),
+            Frames.HEADER_BYTES,
+            sequenceEpoch,
+            previousEpoch,
+            payload.length)
+        .writeRaw(payload, 0, payload.length);
+    engine.onClientFrame(this, frame.toByteArray());
+    return getOutcome(await(lastRequestId));
+  }
+
   boolean isAnswered(long requestId) {
     return repliesByRequestId.containsKey(requestId);
   }

@@ -28,7 +28,8 @@ class SequencesTest {
     for (long sequence : new long[] {0, 9, 8, 7, Long.MAX_VALUE}) {
       assertThat(fixture.sendSequenced("k", sequence, "append " + sequence % 10))
           .isEqualTo("APPLIED");
-      assertThat(fixture.sendSequenced("k", sequence, "append x")).isEqualTo("DUPLICATE");
+      assertThat(fixture.sendSequenced("k", sequence, "append " + sequence % 10))
+          .isEqualTo("DUPLICATE");
     }
     assertThat(fixture.sendSequenced("other", 8, "append y")).isEqualTo("APPLIED");
     assertThat(fixture.sendSequenced("k", -1, "append x")).startsWith("INVALID_ARGUMENT");
@@ -66,8 +67,8 @@ class SequencesTest {
 
   @Test
   void duplicatesLetNoMessageOvertakeAnUnappliedOne() {
-    fixture.sendSequenced("k", 20, "append x");
-    fixture.sendSequenced("k", 21, "append y");
+    fixture.sendSequenced("k", 20, "append 20");
+    fixture.sendSequenced("k", 21, "append 21");
 
     // Sequence 10, at position 0, does not arrive. The first attempt of 30 precedes all others.
     assertThat(sendTagged(21, 30, 3, true)).startsWith("OUT_OF_ORDER");
@@ -82,7 +83,7 @@ class SequencesTest {
     fixture.restart();
     assertThat(sendTagged(30, 40, 4, true)).startsWith("OUT_OF_ORDER");
     assertThat(sendTagged(30, 40, 4, false)).isEqualTo("APPLIED");
-    assertThat(fixture.getState("k")).isEqualTo("xy103040");
+    assertThat(fixture.getState("k")).isEqualTo("2021103040");
   }
 
   private String sendTagged(
@@ -116,7 +117,7 @@ class SequencesTest {
                         new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 0)))));
     assertThat(fixture.sendSequenced("first-key", 1, "size 0")).isEqualTo("APPLIED");
     assertThat(fixture.sendSequenced("second-key", 1, "size 0")).isEqualTo("APPLIED");
-    assertThat(fixture.getUsage().stateBytes()).isEqualTo(2 * 34);
+    assertThat(fixture.getUsage().stateBytes()).isEqualTo(2 * 47);
     assertThat(fixture.sendSequenced("third-key", 1, "size 0")).startsWith("QUOTA_EXCEEDED");
     assertThat(fixture.sendSequenced("first-key", 1, "size 0")).isEqualTo("DUPLICATE");
     fixture.flush();
@@ -155,7 +156,7 @@ class SequencesTest {
     PartitionFixture small = new PartitionFixture(1);
     small.sendSequenced("k", 1, "append a");
     long suspended = small.submitSequenced("k", -1, 0, 2, "append b; burn 1900000");
-    long repeat = small.submitSequenced("k", -1, 0, 2, "append b");
+    long repeat = small.submitSequenced("k", -1, 0, 2, "append b; burn 1900000");
     small.submitSequenced("other", -1, 0, 2, "append c");
     small.runTurns(10);
     assertThat(small.getOutcome(suspended)).isEqualTo("PENDING");

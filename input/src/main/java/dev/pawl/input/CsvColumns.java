@@ -36,14 +36,15 @@ final class CsvColumns {
   private final String anchorName;
   private final @Nullable String sequenceName;
   private final int sequenceIndex;
+  private final @Nullable String epochName;
+  private final int epochIndex;
   private int rowFieldCount;
   private long rowCount;
 
   /** The first value of an unnamed first column if it is 0 or 1, and otherwise -1. */
   private int firstRowNumber = -1;
 
-  CsvColumns(
-      List<String> header, KeySource keySource, @Nullable String sequenceName, RowBuilder builder) {
+  CsvColumns(List<String> header, KeySource keySource, CsvOptions options, RowBuilder builder) {
     this.keySource = keySource;
     this.builder = builder;
     for (String name : header) {
@@ -58,8 +59,11 @@ final class CsvColumns {
     namesIgnoringCase.addAll(distinctNames);
     anchorName = findAnchorName(header, keySource);
     anchorIndex = header.indexOf(anchorName);
-    this.sequenceName = sequenceName == null ? null : findColumn(header, sequenceName);
-    sequenceIndex = header.indexOf(this.sequenceName);
+    sequenceName =
+        options.sequenceColumn() == null ? null : findColumn(header, options.sequenceColumn());
+    sequenceIndex = header.indexOf(sequenceName);
+    epochName = options.epochColumn() == null ? null : findColumn(header, options.epochColumn());
+    epochIndex = header.indexOf(epochName);
   }
 
   private String findAnchorName(List<String> header, KeySource keySource) {
@@ -162,7 +166,9 @@ final class CsvColumns {
         sequenceName == null
             ? Sources.NO_SEQUENCE
             : builder.parseSequence(sequenceName, record.getField(sequenceIndex));
-    return builder.finishRow(key, builder.takeJson(), sequence, null);
+    long epoch =
+        epochName == null ? 0 : builder.parseSequence(epochName, record.getField(epochIndex));
+    return builder.finishRow(key, builder.takeJson(), epoch, sequence, null);
   }
 
   /**

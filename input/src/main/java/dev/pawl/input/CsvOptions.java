@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isVerbatim whether values keep their spaces and a repeated header is a row, as in the
  *     checksums of a source that release 0.1.0 started
  * @param sequenceColumn the column with each message's sequence within its key, or null
+ * @param epochColumn the column with the epoch of that sequence, or null
  * @param quotes null for {@link Quotes#ENCLOSING}, with an error where that would merge rows
  */
 public record CsvOptions(
@@ -21,6 +22,7 @@ public record CsvOptions(
     boolean mayGrow,
     boolean isVerbatim,
     @Nullable String sequenceColumn,
+    @Nullable String epochColumn,
     @Nullable Quotes quotes) {
   /** What double quotes mean. */
   public enum Quotes {

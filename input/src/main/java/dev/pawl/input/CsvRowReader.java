@@ -99,7 +99,7 @@ public final class CsvRowReader implements RowReader {
     builder.startRow(header.getStartingLineNumber());
     requireNoEnclosedRows(header);
     headerNames = CsvColumns.getNames(header);
-    columns = new CsvColumns(headerNames, keySource, options.sequenceColumn(), builder);
+    columns = new CsvColumns(headerNames, keySource, options, builder);
   }
 
   /** A spreadsheet pads a title with delimiters, so that of a joined export reads as a row. */

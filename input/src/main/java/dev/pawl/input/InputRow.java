@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param lineNumber the line, counted from 1, on which it starts
  * @param sequence rises from row to row: the line number, or more once rows have shared a line
  * @param isHeader whether it only counts in a checksum; see {@link CsvOptions#isVerbatim}
+ * @param sequenceEpoch that of {@code messageSequence}, by default 0
  * @param messageSequence identifies the message within its key, or is {@link Sources#NO_SEQUENCE}
  * @param stream see {@link ExtraFields#hasStream}
  */
@@ -19,10 +20,11 @@ public record InputRow(
     byte[] key,
     byte[] payload,
     boolean isHeader,
+    long sequenceEpoch,
     long messageSequence,
     @Nullable String stream) {
   public InputRow(long lineNumber, long sequence, byte[] key, byte[] payload, boolean isHeader) {
-    this(lineNumber, sequence, key, payload, isHeader, Sources.NO_SEQUENCE, null);
+    this(lineNumber, sequence, key, payload, isHeader, 0, Sources.NO_SEQUENCE, null);
   }
 
   InputRow toHeader() {

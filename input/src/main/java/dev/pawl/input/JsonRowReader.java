@@ -1,6 +1,7 @@
 package dev.pawl.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -46,6 +47,7 @@ public final class JsonRowReader implements RowReader {
   private @Nullable String key;
 
   private long sequence;
+  private long sequenceEpoch;
 
   public JsonRowReader(Reader reader, KeySource keySource, Advice advice) throws IOException {
     this(reader, keySource, ExtraFields.NONE, advice);
@@ -74,6 +76,7 @@ public final class JsonRowReader implements RowReader {
       }
       key = null;
       sequence = Sources.NO_SEQUENCE;
+      sequenceEpoch = Sources.NO_SEQUENCE;
       return switch (keySource) {
         case KeySource.Envelope _ -> readEnvelope();
         case KeySource.Field field -> readRowWithKeyField(field.name());
@@ -112,12 +115,15 @@ public final class JsonRowReader implements RowReader {
   private InputRow readEnvelope() throws IOException {
     byte[] payload = null;
     String stream = null;
+    String unknownName = null;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
       if (name.equals("key")) {
         readKey(name);
       } else if (name.equals(extraFields.sequencePath())) {
-        readSequence(name);
+        sequence = readSequence(name, sequence);
+      } else if (name.equals(extraFields.getEnvelopeEpochName())) {
+        sequenceEpoch = readSequence(name, sequenceEpoch);
       } else if (extraFields.hasStream() && name.equals("stream")) {
         if (stream != null || !parser.hasToken(JsonToken.VALUE_STRING)) {
           throw builder.createError("field \"stream\" must appear once, as a string");
@@ -133,6 +139,9 @@ public final class JsonRowReader implements RowReader {
                   + ", to which this input is sent");
         }
       } else if (!name.equals("payload") && !name.equals("payload_base64")) {
+        if (unknownName == null && !name.equals("stream")) {
+          unknownName = name;
+        }
         parser.skipChildren();
       } else if (payload != null) {
         throw builder.createError("expected only one of \"payload\" and \"payload_base64\"");
@@ -146,6 +155,13 @@ public final class JsonRowReader implements RowReader {
               .formatted(key == null ? "key" : "payload", advice.onMissingField()));
     } else if (extraFields.hasStream() && stream == null) {
       throw builder.createError("missing field \"stream\"");
+    } else if (unknownName != null) {
+      throw builder.createError(
+          "unknown field \"%.64s\"; a message has only \"key\", \"payload\" or \"payload_base64\", \"%s\", \"%s\" and \"stream\", so move other data into the payload"
+              .formatted(
+                  builder.checkText(unknownName),
+                  requireNonNullElse(extraFields.sequencePath(), "sequence"),
+                  extraFields.getEnvelopeEpochName()));
     }
     return finishRow(key, payload, stream);
   }
@@ -163,17 +179,22 @@ public final class JsonRowReader implements RowReader {
   private InputRow finishRow(String rowKey, byte[] payload, @Nullable String stream) {
     if (sequence == Sources.NO_SEQUENCE && !extraFields.isSequenceOptional()) {
       throw builder.createError("missing sequence field \"" + extraFields.sequencePath() + "\"");
+    } else if (sequenceEpoch == Sources.NO_SEQUENCE && extraFields.epochPath() != null) {
+      throw builder.createError("missing sequence epoch field \"" + extraFields.epochPath() + "\"");
+    } else if (sequenceEpoch != Sources.NO_SEQUENCE && sequence == Sources.NO_SEQUENCE) {
+      throw builder.createError("field \"sequence_epoch\" needs the field \"sequence\"");
     }
-    return builder.finishRow(rowKey, payload, sequence, stream);
+    return builder.finishRow(rowKey, payload, Math.max(sequenceEpoch, 0), sequence, stream);
   }
 
   /** A string is accepted too, because JavaScript's numbers have only 53 bits. */
-  private void readSequence(String name) throws IOException {
-    if (sequence != Sources.NO_SEQUENCE) {
+  private long readSequence(String name, long earlierValue) throws IOException {
+    if (earlierValue != Sources.NO_SEQUENCE) {
       throw builder.createError("field \"" + name + "\" appears twice");
-    } else if (!parser.hasToken(JsonToken.VALUE_NULL)) {
-      sequence = builder.parseSequence(name, parser.getText());
     }
+    return parser.hasToken(JsonToken.VALUE_NULL)
+        ? Sources.NO_SEQUENCE
+        : builder.parseSequence(name, parser.getText());
   }
 
   private void readKey(String name) throws IOException {
@@ -206,12 +227,13 @@ public final class JsonRowReader implements RowReader {
 
   /** Returns the current object without whitespace, and reads its key and its sequence. */
   private byte[] copyRow(@Nullable String keyPath) throws IOException {
-    copyObject(keyPath, extraFields.sequencePath());
+    copyObject(keyPath, extraFields.sequencePath(), extraFields.epochPath());
     return builder.takeJson();
   }
 
   /** A field's name may itself contain dots, so each name is matched against the rest of a path. */
-  private void copyObject(@Nullable String keyPath, @Nullable String sequencePath)
+  private void copyObject(
+      @Nullable String keyPath, @Nullable String sequencePath, @Nullable String epochPath)
       throws IOException {
     JsonGenerator generator = builder.getGenerator();
     generator.writeStartObject();
@@ -222,14 +244,18 @@ public final class JsonRowReader implements RowReader {
         readKey(name);
       }
       if (name.equals(sequencePath)) {
-        readSequence(name);
+        sequence = readSequence(name, sequence);
+      }
+      if (name.equals(epochPath)) {
+        sequenceEpoch = readSequence(name, sequenceEpoch);
       }
       String innerKeyPath = isObject ? findInnerPath(keyPath, name) : null;
       String innerSequencePath = isObject ? findInnerPath(sequencePath, name) : null;
-      if (innerKeyPath == null && innerSequencePath == null) {
+      String innerEpochPath = isObject ? findInnerPath(epochPath, name) : null;
+      if (innerKeyPath == null && innerSequencePath == null && innerEpochPath == null) {
         copyTokens();
       } else {
-        copyObject(innerKeyPath, innerSequencePath);
+        copyObject(innerKeyPath, innerSequencePath, innerEpochPath);
       }
     }
     generator.writeEndObject();

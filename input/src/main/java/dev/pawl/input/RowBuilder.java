@@ -69,7 +69,12 @@ final class RowBuilder implements Closeable {
     return json;
   }
 
-  InputRow finishRow(String key, byte[] payload, long messageSequence, @Nullable String stream) {
+  InputRow finishRow(
+      String key,
+      byte[] payload,
+      long sequenceEpoch,
+      long messageSequence,
+      @Nullable String stream) {
     long sequence = Math.max(lineNumber, lastSequence + 1);
     InputRow row =
         new InputRow(
@@ -78,6 +83,7 @@ final class RowBuilder implements Closeable {
             checkText(key).getBytes(UTF_8),
             payload,
             false,
+            sequenceEpoch,
             messageSequence,
             stream);
     Failure failure = row.toMessage().checkLimits();
@@ -90,7 +96,7 @@ final class RowBuilder implements Closeable {
     return row;
   }
 
-  /** Parses the text of the field or column {@code name} as a message's sequence. */
+  /** Parses the text of the field or column {@code name} as a message's sequence or its epoch. */
   long parseSequence(String name, String text) {
     try {
       if (!text.isEmpty() && text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {

@@ -37,8 +37,18 @@ public sealed interface BackupItem {
    *
    * @param isFilter whether {@code sourceId} is from {@link Sources#getFilterId}
    */
-  record SavedMark(int streamId, long sourceId, long sequence, int checksum, boolean isFilter)
-      implements BackupItem {}
+  record SavedMark(
+      int streamId,
+      long sourceId,
+      long sequence,
+      int checksum,
+      boolean isFilter,
+      List<SequenceGap> gaps)
+      implements BackupItem {
+    public SavedMark(int streamId, long sourceId, long sequence, int checksum, boolean isFilter) {
+      this(streamId, sourceId, sequence, checksum, isFilter, List.of());
+    }
+  }
 
   /** The last message that was applied from an outbox. It is never restored. */
   record SavedForwardMark(int streamId, int sendingStreamId, int sendingPartition, long sequence)
@@ -58,7 +68,7 @@ public sealed interface BackupItem {
       byte[] timers)
       implements BackupItem {}
 
-  /** The applied sequences of the key whose two hashes are {@code digest}. */
+  /** The key whose two hashes are {@code digest}. {@code ranges} are its {@code KeySequences}. */
   record SavedSequences(int streamId, byte[] digest, byte[] ranges) implements BackupItem {
     public long getKeyHash() {
       return Bytes.getLong(digest, 0);

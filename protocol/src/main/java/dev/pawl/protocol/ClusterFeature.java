@@ -43,7 +43,7 @@ public enum ClusterFeature {
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3),
 
-  /** A sequence's identity includes an epoch, and a key's row has hashes of payloads. */
+  /** A sequence has an epoch, a key's row has hashes of payloads, and a named source has gaps. */
   SEQUENCE_EPOCHS(4),
 
   /** A put may be conditional on an instance's etag. */

@@ -15,7 +15,7 @@ public enum ErrorCode {
   SOURCE_FENCED,
   /** The source is unknown, and too old to tell a new message from a retry. */
   SOURCE_EXPIRED,
-  /** The source sent different content under a sequence that it used before. */
+  /** A source or key sent different content, or may have, under a sequence that it used before. */
   SOURCE_MISMATCH,
   /** Outputs after the cursor are no longer retained. */
   CURSOR_EXPIRED,

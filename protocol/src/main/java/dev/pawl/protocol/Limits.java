@@ -11,6 +11,8 @@ public final class Limits {
   public static final int MAX_STATE_BYTES = 1 << 16;
   public static final int MAX_TIMERS_PER_INSTANCE = 64;
   public static final int MAX_SEQUENCE_RANGES_PER_KEY = 64;
+  public static final int MAX_SEQUENCE_EPOCHS_PER_KEY = 256;
+  public static final int MAX_GAPS_PER_SOURCE = 64;
   public static final int MAX_MODULE_BYTES = 6 << 20;
   public static final int MAX_CONFIG_BYTES = 1 << 20;
   public static final int MAX_MODULES_PER_STREAM = 16;

@@ -16,6 +16,9 @@ package dev.pawl.protocol;
  * previous sequence is that of the last one, and the epoch is the highest of theirs. It applies
  * only after both. Either could be a duplicate, which proves nothing about earlier messages, so its
  * checksum is an {@link OrderTag}.
+ *
+ * <p>If its <em>sequence epoch</em>, or that of its predecessors, is not 0, its payload starts with
+ * those two as u64, and its sequence is inverted. A node that does not know them refuses it.
  */
 public final class MessageCursor {
   private static final int SOURCE_ID_OFFSET = 4;
@@ -24,6 +27,7 @@ public final class MessageCursor {
   private static final int SEQUENCE_OFFSET = 28;
   private static final int CHECKSUM_OFFSET = 36;
   private static final int HEADER_BYTES = 40;
+  private static final int SEQUENCE_EPOCHS_BYTES = 2 * Long.BYTES;
 
   private final WireReader reader = new WireReader(Bytes.EMPTY);
   private int start;
@@ -31,6 +35,7 @@ public final class MessageCursor {
   private int keyLength;
   private int payloadOffset;
   private int payloadLength;
+  private boolean hasSequenceEpochs;
 
   /** Writes a message's header. The caller then writes the key and payload with writeSized. */
   public static WireWriter writeHeader(
@@ -50,6 +55,28 @@ public final class MessageCursor {
         .writeInt(checksum);
   }
 
+  /**
+   * Follows the key of the sequenced message that starts at {@code headerOffset}. The caller then
+   * writes the payload with writeRaw.
+   */
+  public static WireWriter beginSequencedPayload(
+      WireWriter writer,
+      int headerOffset,
+      long sequenceEpoch,
+      long previousSequenceEpoch,
+      int payloadLength) {
+    if (sequenceEpoch == 0 && previousSequenceEpoch == 0) {
+      return writer.writeVarint(payloadLength);
+    }
+    int sequenceOffset = headerOffset + SEQUENCE_OFFSET;
+    Bytes.putLong(
+        writer.getArray(), sequenceOffset, ~Bytes.getLong(writer.getArray(), sequenceOffset));
+    return writer
+        .writeVarint(SEQUENCE_EPOCHS_BYTES + payloadLength)
+        .writeLong(sequenceEpoch)
+        .writeLong(previousSequenceEpoch);
+  }
+
   /** Positions this cursor before the messages in [{@code start}, {@code end}) of an array. */
   public MessageCursor wrap(byte[] array, int start, int end) {
     reader.wrap(array, start, end);
@@ -66,6 +93,14 @@ public final class MessageCursor {
     keyOffset = reader.skip(keyLength);
     payloadLength = reader.readCount();
     payloadOffset = reader.skip(payloadLength);
+    hasSequenceEpochs =
+        Bytes.getLong(getArray(), start + SEQUENCE_OFFSET) < 0
+            && isSequenced()
+            && payloadLength >= SEQUENCE_EPOCHS_BYTES;
+    if (hasSequenceEpochs) {
+      payloadOffset += SEQUENCE_EPOCHS_BYTES;
+      payloadLength -= SEQUENCE_EPOCHS_BYTES;
+    }
     return true;
   }
 
@@ -121,7 +156,17 @@ public final class MessageCursor {
   }
 
   public long getSequence() {
-    return Bytes.getLong(getArray(), start + SEQUENCE_OFFSET);
+    long written = Bytes.getLong(getArray(), start + SEQUENCE_OFFSET);
+    return hasSequenceEpochs ? ~written : written;
+  }
+
+  public long getSequenceEpoch() {
+    return hasSequenceEpochs ? Bytes.getLong(getArray(), payloadOffset - SEQUENCE_EPOCHS_BYTES) : 0;
+  }
+
+  /** Returns the sequence epoch of both predecessors. */
+  public long getPreviousSequenceEpoch() {
+    return hasSequenceEpochs ? Bytes.getLong(getArray(), payloadOffset - Long.BYTES) : 0;
   }
 
   public int getChecksum() {

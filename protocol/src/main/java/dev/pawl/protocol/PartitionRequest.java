@@ -41,9 +41,21 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * A source's last applied message here, or {@link Sources#NO_SEQUENCE}.
    *
    * @param historyEpoch see {@link HistoryEpoch}
+   * @param keepsGaps whether the partition takes {@link Sources#FIRST_OF_OPEN}
    */
   record SourceMark(
-      long epoch, long sequence, int checksum, long historyEpoch, List<SourceFilter> filters) {
+      long epoch,
+      long sequence,
+      int checksum,
+      long historyEpoch,
+      List<SourceFilter> filters,
+      List<SequenceGap> gaps,
+      boolean keepsGaps) {
+    public SourceMark(
+        long epoch, long sequence, int checksum, long historyEpoch, List<SourceFilter> filters) {
+      this(epoch, sequence, checksum, historyEpoch, filters, List.of(), false);
+    }
+
     /** Returns the last applied message here, if there is one, and that of each filter. */
     public List<MarkedMessage> listMessages() {
       return Stream.concat(

@@ -22,6 +22,11 @@ public final class Sources {
   /** A bit in the epoch of a named source's message: a partition without a mark may open one. */
   public static final long OPEN_ON_DEMAND = Long.MIN_VALUE;
 
+  /**
+   * Another such bit: the message is the first of its open here, and follows a {@link SequenceGap}.
+   */
+  public static final long FIRST_OF_OPEN = 1L << 62;
+
   /** For how long after its first attempt a message or an idempotent batch may be repeated. */
   public static final long EPHEMERAL_RETENTION_MILLIS = 10 * 60_000;
 
@@ -34,6 +39,11 @@ public final class Sources {
 
   /** The source id of a message that its key and sequence identify. It has no mark. */
   public static final long SEQUENCED_ID = Long.MIN_VALUE;
+
+  public static final Failure SEQUENCE_EPOCH_UNSUPPORTED =
+      Failure.of(
+          ErrorCode.INVALID_ARGUMENT,
+          "sequence_epoch needs cluster version 4; upgrade every node first");
 
   private static final int EPOCH_RANDOM_BITS = 20;
 

@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.Erasure;
@@ -8,6 +9,7 @@ import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
@@ -30,6 +32,7 @@ final class ErasureRequests {
   private final GuestLogs logs;
   private final DeadLetterRequests deadLetters;
   private final ReplayRequests replays;
+  private final SequenceCheck sequenceCheck;
 
   ErasureRequests(
       LeaderContext leader,
@@ -40,6 +43,7 @@ final class ErasureRequests {
     this.logs = logs;
     this.deadLetters = deadLetters;
     this.replays = replays;
+    sequenceCheck = new SequenceCheck(leader.state().getInstances(), leader.loop().directory());
   }
 
   void countForwarded(Call call, ActiveStream target, CountForwarded request) {
@@ -71,11 +75,24 @@ final class ErasureRequests {
     Partitioner partitioner = leader.loop().directory().getDefinitions().getPartitioner();
     boolean isOwner = partitioner.getPartition(stream.id(), key.getArray()) == leader.partitionId();
     List<byte[]> instances = isOwner ? findInstances(stream, key) : List.of();
-    if (instances == null) {
+    Slice digest = sequenceCheck.computeDigest(stream.id(), key.getArray(), 0, key.getLength());
+    byte[] sequenceRow =
+        isOwner
+                && leader
+                    .loop()
+                    .directory()
+                    .getDefinitions()
+                    .isEnabled(ClusterFeature.SEQUENCE_EPOCHS)
+            ? leader.state().getInstances().find(SequenceRows.getOwnerId(stream.id()), digest)
+            : Instances.ABSENT;
+    if (instances == null || sequenceRow == null) {
       return Task.Progress.BLOCKED;
     }
     long lastSequence = isOwner ? leader.state().getRetained().getLastSequence() : 0;
     leader.log().appendErasure(stream, key, instances, lastSequence);
+    if (Instances.exists(sequenceRow)) {
+      leader.log().appendSequenceChange(RecordType.ERASE_PAYLOAD_HASHES, stream, digest, 0);
+    }
     call.replyAfterCommit(new Done());
     logs.eraseKey(stream.id(), key.decodeText());
     replays.eraseKey(stream.id(), key.decodeText());

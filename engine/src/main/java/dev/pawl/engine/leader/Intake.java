@@ -8,7 +8,6 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
-import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.protocol.Bytes;
@@ -269,7 +268,7 @@ final class Intake {
         return Task.Progress.BLOCKED;
       }
       isDuplicate = sequenceCheck.isDuplicate(message, sequenceRow);
-      rejection = isDuplicate ? null : sequenceCheck.checkMessage(message);
+      rejection = isDuplicate ? null : sequenceCheck.checkMessage(leader.log(), stream, message);
     } else if (batch.isForwarded()) {
       long markedSequence = marks.getForwardedSequence(stream.id(), message.getSourceId());
       isDuplicate = message.getSequence() <= markedSequence;
@@ -283,10 +282,7 @@ final class Intake {
               && message.getSequence() <= marks.getSequence(mark);
       if (rejection == null && !isDuplicate && isFiltered(stream)) {
         isDuplicate = true;
-        leader
-            .log()
-            .appendMark(
-                stream, message.getSourceId(), message.getSequence(), message.getChecksum());
+        sourceCheck.moveMark(stream, message);
       }
     }
     if (isDuplicate) {
@@ -406,18 +402,12 @@ final class Intake {
     if (batch.isForwarded()) {
       leader.log().appendForwardedMessage(stream, message, execution);
     } else if (sequenceRow == null) {
-      leader
-          .log()
-          .appendMark(stream, message.getSourceId(), message.getSequence(), message.getChecksum());
+      sourceCheck.moveMark(stream, message);
       leader.log().appendMessage(stream, keyHash, execution);
       // In a rollout, admission depends on the key.
       isAdmissionValid = execution.isStateOnly() && !stream.hasRollout();
     } else {
-      boolean isFirst = !Instances.exists(sequenceRow);
-      leader
-          .log()
-          .appendSequencedMessage(
-              stream, sequenceCheck.getDigest(), message.getSequence(), isFirst, execution);
+      sequenceCheck.logMessage(leader.log(), stream, message, sequenceRow, execution);
     }
     watchdog.onMessageApplied();
     addOutcome(batch, ordinal, Outcome.APPLIED, null);

@@ -192,11 +192,37 @@ final class LeaderLog {
 
   /** Like {@link #appendMessage}, for a sequenced message whose key's row is in memory. */
   void appendSequencedMessage(
-      ActiveStream stream, Slice digest, long sequence, boolean isFirst, Execution execution) {
+      ActiveStream stream, Slice effects, long sequence, boolean isFirst, Execution execution) {
     apply(
         openEntry()
-            .writeKeySequence(stream.tenant().getId(), stream.id(), digest, sequence, isFirst));
+            .writeSequenceRecord(
+                RecordType.KEY_SEQUENCE,
+                stream.tenant().getId(),
+                stream.id(),
+                effects,
+                sequence,
+                isFirst));
     appendCheckpoints(stream, execution);
+  }
+
+  /** Changes the existing row of a key's sequences, which is in memory, in the open entry. */
+  void appendSequenceChange(RecordType type, ActiveStream stream, Slice digest, long epoch) {
+    apply(
+        openEntry()
+            .writeSequenceRecord(
+                type, stream.tenant().getId(), stream.id(), digest, epoch, /* isFirst= */ false));
+  }
+
+  /** Notes that a source skips from its mark to {@code nextSequence}, in the open entry. */
+  void appendSourceGap(ActiveStream stream, long sourceId, long nextSequence) {
+    apply(
+        openEntry()
+            .writeStreamRecord(
+                RecordType.NOTE_SOURCE_GAP,
+                stream.tenant().getId(),
+                stream.id(),
+                sourceId,
+                nextSequence));
   }
 
   /** Like {@link #appendMessage}, for a message from an outbox. */

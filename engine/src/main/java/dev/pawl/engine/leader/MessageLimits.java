@@ -23,6 +23,11 @@ final class MessageLimits {
       return Failure.of(
           ErrorCode.INVALID_ARGUMENT, "sequence " + message.getSequence() + " is negative");
     }
+    if (message.getSequenceEpoch() < 0) {
+      return Failure.of(
+          ErrorCode.INVALID_ARGUMENT,
+          "sequence_epoch " + message.getSequenceEpoch() + " is negative");
+    }
     return key.isUtf8()
         ? null
         : Failure.of(ErrorCode.INVALID_ARGUMENT, "the key is not valid UTF-8");

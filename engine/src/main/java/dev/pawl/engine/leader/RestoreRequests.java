@@ -5,6 +5,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.KeySequences;
 import dev.pawl.engine.state.RestoredItems;
 import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.SourceMarks;
@@ -16,12 +17,14 @@ import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedMark;
 import dev.pawl.protocol.BackupItem.SavedSequences;
 import dev.pawl.protocol.BackupItem.SavedTotals;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.RestoreItems;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.SequenceGap;
 import dev.pawl.protocol.Sources;
 import dev.pawl.replication.HistoryEpochs;
 import java.util.ArrayDeque;
@@ -35,8 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreRequests {
   private record Pending(Call call, List<BackupItem> items) {}
-
-  private static final int MAX_RANGES_BYTES = 20 * Limits.MAX_SEQUENCE_RANGES_PER_KEY;
 
   private final LeaderContext leader;
   private final StreamDirectory directory;
@@ -123,15 +124,20 @@ final class RestoreRequests {
   private void checkItem(BackupItem anyItem) {
     requireRestoring(anyItem);
     Partitioner partitioner = directory.getDefinitions().getPartitioner();
+    boolean hasEpochs = directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS);
     boolean isValid =
         switch (anyItem) {
-          case SavedMark item -> Sources.isNamed(item.sourceId());
+          case SavedMark item ->
+              Sources.isNamed(item.sourceId())
+                  && item.gaps().size() <= (hasEpochs ? Limits.MAX_GAPS_PER_SOURCE : 0);
           case SavedForwardMark _ -> false;
           case SavedTotals item -> item.streamId() > 0 && item.tenantId() > 0;
           case SavedInstance item -> isOwnKey(item, item.key()) && isValidInstance(item);
           case SavedSequences item ->
               item.digest().length == SequenceRows.DIGEST_BYTES
-                  && item.ranges().length <= MAX_RANGES_BYTES
+                  && item.ranges().length <= KeySequences.MAX_BYTES
+                  && (hasEpochs
+                      || KeySequences.isRangesOnly(item.ranges(), 0, item.ranges().length))
                   && partitioner.getPartition(item.getKeyHash()) == leader.partitionId();
           case SavedBody item -> {
             RestoredItems.checkBody(item);
@@ -192,6 +198,10 @@ final class RestoreRequests {
     int slot = marks.find(stream.id(), item.sourceId());
     if (slot != SourceMarks.NO_SLOT && marks.getSequence(slot) >= item.sequence()) {
       return;
+    }
+    for (SequenceGap gap : item.gaps()) {
+      leader.log().appendMark(stream, item.sourceId(), gap.previousSequence(), 0);
+      leader.log().appendSourceGap(stream, item.sourceId(), gap.nextSequence());
     }
     leader.log().appendMark(stream, item.sourceId(), item.sequence(), item.checksum());
     if (item.isFilter()) {

@@ -1,10 +1,14 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.InstanceCache;
+import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.KeySequences;
 import dev.pawl.engine.state.SequenceRanges;
 import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
@@ -12,6 +16,7 @@ import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.WireWriter;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +30,9 @@ final class SequenceCheck {
 
   private final InstanceCache instances;
   private final StreamDirectory directory;
-  private final SequenceRanges ranges = new SequenceRanges();
+  private final KeySequences sequences = new KeySequences();
+  private final WireWriter effects = new WireWriter();
+  private final Slice effectsView = new Slice();
   private final Slice digest = Slice.of(new byte[SequenceRows.DIGEST_BYTES]);
 
   /** The newest verified message of each source and key. Forgetting one only causes a resend. */
@@ -33,6 +40,7 @@ final class SequenceCheck {
 
   private LongHashSet olderVerifiedIds = new LongHashSet();
   private boolean isOutOfOrder;
+  private boolean isOvertaking;
 
   SequenceCheck(InstanceCache instances, StreamDirectory directory) {
     this.instances = instances;
@@ -41,11 +49,12 @@ final class SequenceCheck {
 
   /** Returns what stands for the message's key. It is valid until the next call. */
   Slice computeDigest(MessageCursor message) {
+    return computeDigest(
+        message.getStreamId(), message.getArray(), message.getKeyOffset(), message.getKeyLength());
+  }
+
+  Slice computeDigest(int streamId, byte[] array, int offset, int length) {
     Partitioner partitioner = directory.getDefinitions().getPartitioner();
-    byte[] array = message.getArray();
-    int streamId = message.getStreamId();
-    int offset = message.getKeyOffset();
-    int length = message.getKeyLength();
     Bytes.putLong(
         digest.getArray(), 0, partitioner.computeKeyHash(streamId, array, offset, length));
     Bytes.putLong(
@@ -55,9 +64,35 @@ final class SequenceCheck {
     return digest;
   }
 
-  /** Returns the digest of the last message that was passed to this object. */
-  Slice getDigest() {
-    return digest;
+  /** Logs a message and its finished {@code execution}. The digest must be that of its key. */
+  void logMessage(
+      LeaderLog log, ActiveStream stream, MessageCursor message, byte[] row, Execution execution) {
+    effects.truncate(0);
+    effects.writeRaw(digest.getArray(), 0, SequenceRows.DIGEST_BYTES);
+    if (hasEpochs()) {
+      effects.writeInt(computePayloadHash(message));
+      if (message.getSequenceEpoch() != 0) {
+        effects.writeVarint(message.getSequenceEpoch());
+      }
+    }
+    effectsView.wrap(effects.getArray(), 0, effects.getSize());
+    log.appendSequencedMessage(
+        stream, effectsView, message.getSequence(), !Instances.exists(row), execution);
+  }
+
+  private boolean hasEpochs() {
+    return directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS);
+  }
+
+  /** The digest is the hash key, since it stays the same in a restored stream. */
+  private int computePayloadHash(MessageCursor message) {
+    return (int)
+        Partitioner.computeHash(
+            Bytes.getLong(digest.getArray(), 0),
+            Bytes.getLong(digest.getArray(), Long.BYTES) ^ message.getSequence(),
+            message.getArray(),
+            message.getPayloadOffset(),
+            message.getPayloadLength());
   }
 
   /**
@@ -69,23 +104,56 @@ final class SequenceCheck {
 
   /** Reads {@code row}, for this call and the next of {@link #checkMessage}. */
   boolean isDuplicate(MessageCursor message, byte[] row) {
-    SequenceRanges.Status status =
-        SequenceRows.decode(row, ranges).getStatus(message.getSequence());
+    SequenceRows.decode(row, message.getPreviousSequenceEpoch(), sequences);
+    isOvertaking =
+        message.getPreviousSequence() != Sources.NO_SEQUENCE
+            && (isUnapplied(message.getPreviousSequence()) || isUnapplied(message.getEpoch()));
+    if (message.getSequenceEpoch() != message.getPreviousSequenceEpoch()) {
+      SequenceRows.decode(row, message.getSequenceEpoch(), sequences);
+    }
     isOutOfOrder = message.getChecksum() != OrderTag.NONE && !tryVerifyOrder(message);
-    return !isOutOfOrder && status == SequenceRanges.Status.APPLIED;
+    return !isOutOfOrder
+        && sequences.getStatus(message.getSequence()) == SequenceRanges.Status.APPLIED
+        && sequences.isRetry(message.getSequence(), computePayloadHash(message));
   }
 
-  /** Returns why a message that is no duplicate must be refused, or null. */
-  @Nullable Failure checkMessage(MessageCursor message) {
-    if (isOutOfOrder) {
+  /** Returns why a message that is no duplicate must be refused, or null. It logs a reuse. */
+  @Nullable Failure checkMessage(LeaderLog log, ActiveStream stream, MessageCursor message) {
+    SequenceRanges.Status status = sequences.getStatus(message.getSequence());
+    if (message.getSequenceEpoch() != 0 && !hasEpochs()) {
+      return Sources.SEQUENCE_EPOCH_UNSUPPORTED;
+    } else if (isOutOfOrder) {
       return OUT_OF_ORDER;
-    } else if (ranges.getStatus(message.getSequence()) == SequenceRanges.Status.UNDECIDABLE) {
+    } else if (status == SequenceRanges.Status.APPLIED) {
+      return refuseReuse(log, stream, message);
+    } else if (sequences.isEpochExpired()) {
+      return Failure.of(
+          ErrorCode.SEQUENCE_EXPIRED,
+          "sequence_epoch %d may have been used before: a key keeps only its highest epochs, at most %d, so use one that rises, such as a boot count or boot time"
+              .formatted(message.getSequenceEpoch(), Limits.MAX_SEQUENCE_EPOCHS_PER_KEY));
+    } else if (status == SequenceRanges.Status.UNDECIDABLE) {
       return Failure.of(
           ErrorCode.SEQUENCE_EXPIRED,
           "sequence %d may have been applied before: its key's sequences have more than %d ranges, and those around it were merged"
               .formatted(message.getSequence(), Limits.MAX_SEQUENCE_RANGES_PER_KEY));
     }
-    return isOvertaking(message) ? OUT_OF_ORDER : null;
+    return isOvertaking ? OUT_OF_ORDER : null;
+  }
+
+  private Failure refuseReuse(LeaderLog log, ActiveStream stream, MessageCursor message) {
+    String cause =
+        sequences.hasHash(message.getSequence())
+            ? "with another payload"
+            : "and this may be another message, since the key was erased or has reused a sequence";
+    if (!sequences.isReuseSuspected()) {
+      log.proposeIfFull();
+      log.appendSequenceChange(
+          RecordType.NOTE_SEQUENCE_REUSE, stream, digest, message.getSequenceEpoch());
+    }
+    return Failure.of(
+        ErrorCode.SOURCE_MISMATCH,
+        "sequence %d of this key was applied before, %s; if its counter has restarted, send a higher sequence_epoch"
+            .formatted(message.getSequence(), cause));
   }
 
   /** See {@link OrderTag}. A message that has to wait is checked repeatedly. */
@@ -97,7 +165,7 @@ final class SequenceCheck {
     long keyHash = Bytes.getLong(digest.getArray(), 0);
     long messageId = keyHash + OrderTag.getPosition(tag);
     long predecessorId = keyHash + OrderTag.getPredecessorPosition(tag);
-    if (isOvertaking(message)
+    if (isOvertaking
         || (OrderTag.requiresVerifiedPredecessor(tag)
             && !isVerified(predecessorId)
             && !isVerified(messageId))) {
@@ -117,12 +185,7 @@ final class SequenceCheck {
     return verifiedIds.contains(messageId) || olderVerifiedIds.contains(messageId);
   }
 
-  private boolean isOvertaking(MessageCursor message) {
-    return message.getPreviousSequence() != Sources.NO_SEQUENCE
-        && (isUnapplied(message.getPreviousSequence()) || isUnapplied(message.getEpoch()));
-  }
-
   private boolean isUnapplied(long sequence) {
-    return ranges.getStatus(sequence) == SequenceRanges.Status.UNAPPLIED;
+    return sequences.getStatus(sequence) == SequenceRanges.Status.UNAPPLIED;
   }
 }

@@ -4,6 +4,7 @@ import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.SourceMarks;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.MessageCursor;
@@ -63,7 +64,20 @@ final class SourceCheck {
   }
 
   private static long getNamedEpoch(MessageCursor message) {
-    return message.getEpoch() & ~Sources.OPEN_ON_DEMAND;
+    return message.getEpoch() & ~(Sources.OPEN_ON_DEMAND | Sources.FIRST_OF_OPEN);
+  }
+
+  /** Moves the mark to the next message of its source, in the open entry. */
+  void moveMark(ActiveStream stream, MessageCursor message) {
+    if (Sources.isNamed(message.getSourceId())
+        && (message.getEpoch() & Sources.FIRST_OF_OPEN) != 0
+        && message.getSequence() - 1 > message.getPreviousSequence()
+        && leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)) {
+      leader.log().appendSourceGap(stream, message.getSourceId(), message.getSequence());
+    }
+    leader
+        .log()
+        .appendMark(stream, message.getSourceId(), message.getSequence(), message.getChecksum());
   }
 
   /** Returns why the message is neither the next of its source nor a duplicate, or null. */

@@ -1,8 +1,10 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.state.SourceGaps;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.SequenceGap;
 import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamOrigin;
@@ -10,9 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Finds the {@link SourceFilter}s of named sources in restored streams. */
-record SourceFilters(SourceMarks marks, StreamDirectory directory) {
+record SourceFilters(SourceMarks marks, SourceGaps gaps, StreamDirectory directory) {
   SourceFilters(LeaderContext leader) {
-    this(leader.state().getMarks(), leader.loop().directory());
+    this(leader.state().getMarks(), leader.state().getSourceGaps(), leader.loop().directory());
   }
 
   /** Returns whether the backup of a restored stream had applied this message. */
@@ -24,10 +26,11 @@ record SourceFilters(SourceMarks marks, StreamDirectory directory) {
                 streamId, message.getArray(), message.getKeyOffset(), message.getKeyLength());
     for (int partitionCount : listEarlierPartitionCounts(streamId)) {
       int partition = Partitioner.getPartitionAmong(partitionCount, keyHash);
-      int slot =
-          marks.find(
-              streamId, Sources.getFilterId(message.getSourceId(), partitionCount, partition));
-      if (slot != SourceMarks.NO_SLOT && message.getSequence() <= marks.getSequence(slot)) {
+      long filterId = Sources.getFilterId(message.getSourceId(), partitionCount, partition);
+      int slot = marks.find(streamId, filterId);
+      if (slot != SourceMarks.NO_SLOT
+          && message.getSequence() <= marks.getSequence(slot)
+          && !SequenceGap.isInAny(gaps.listGaps(streamId, filterId), message.getSequence())) {
         return true;
       }
     }
@@ -38,11 +41,16 @@ record SourceFilters(SourceMarks marks, StreamDirectory directory) {
     List<SourceFilter> filters = new ArrayList<>();
     for (int partitionCount : listEarlierPartitionCounts(streamId)) {
       for (int partition = 1; partition <= partitionCount; partition++) {
-        int slot = marks.find(streamId, Sources.getFilterId(sourceId, partitionCount, partition));
+        long filterId = Sources.getFilterId(sourceId, partitionCount, partition);
+        int slot = marks.find(streamId, filterId);
         if (slot != SourceMarks.NO_SLOT) {
           filters.add(
               new SourceFilter(
-                  partitionCount, partition, marks.getSequence(slot), marks.getChecksum(slot)));
+                  partitionCount,
+                  partition,
+                  marks.getSequence(slot),
+                  marks.getChecksum(slot),
+                  gaps.listGaps(streamId, filterId)));
         }
       }
     }

@@ -6,6 +6,7 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.engine.state.SourceNames;
 import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -78,7 +79,9 @@ final class SourceRequests {
             marks.getSequence(mark),
             marks.getChecksum(mark),
             getHistoryEpoch(),
-            filters.listFilters(stream.id(), request.sourceId())));
+            filters.listFilters(stream.id(), request.sourceId()),
+            leader.state().getSourceGaps().listGaps(stream.id(), request.sourceId()),
+            leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)));
   }
 
   /** Lets the messages of a producer that has to retry go before the stream's timers. */

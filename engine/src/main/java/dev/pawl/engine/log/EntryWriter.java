@@ -121,14 +121,15 @@ public final class EntryWriter {
     }
   }
 
-  public LogRecord writeKeySequence(
-      int tenantId, int streamId, Slice digest, long sequence, boolean isFirst) {
+  /** Writes a {@link LogRecord#isSequenceRecord}. {@code effects} start at index 0. */
+  public LogRecord writeSequenceRecord(
+      RecordType type, int tenantId, int streamId, Slice effects, long value, boolean isFirst) {
     int flags = getStreamFlag(tenantId, streamId) | (isFirst ? RecordCursor.IS_FIRST_SEQUENCE : 0);
-    writeHead(RecordType.KEY_SEQUENCE, flags);
+    writeHead(type, flags);
     writeStream(flags, tenantId, streamId);
-    writeEffects(digest.getArray(), digest.getLength());
-    records.writeVarint(sequence);
-    last.value = sequence;
+    writeEffects(effects.getArray(), effects.getLength());
+    records.writeVarint(value);
+    last.value = value;
     last.isFirstSequence = isFirst;
     return last;
   }

@@ -84,8 +84,17 @@ public class LogRecord {
   }
 
   /**
-   * Returns whether a {@link RecordType#KEY_SEQUENCE} creates its row. Its effects are the digest.
+   * Returns whether the record changes the row of a key's sequences. Its effects start with the
+   * digest.
    */
+  public boolean isSequenceRecord() {
+    return switch (getType()) {
+      case KEY_SEQUENCE, NOTE_SEQUENCE_REUSE, ERASE_PAYLOAD_HASHES -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether such a record creates its row. */
   public boolean isFirstSequence() {
     return isFirstSequence;
   }

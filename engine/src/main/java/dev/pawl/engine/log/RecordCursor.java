@@ -102,7 +102,7 @@ public final class RecordCursor extends LogRecord {
         id = reader.readLong();
         readEffects();
       }
-      case KEY_SEQUENCE -> {
+      case KEY_SEQUENCE, NOTE_SEQUENCE_REUSE, ERASE_PAYLOAD_HASHES -> {
         readStream(head);
         isFirstSequence = (head & IS_FIRST_SEQUENCE) != 0;
         readEffects();

@@ -86,7 +86,8 @@ public enum RecordType {
   DECIDE_CHANGE,
   /**
    * {@code tenant, stream, digest of the key, sequence}: adds a sequence to those of a key, whose
-   * checkpoints follow. A flag tells whether it is the key's first.
+   * checkpoints follow. A flag tells whether it is the key's first. From cluster version 4 on, the
+   * digest's bytes go on with the payload's hash u32 and, unless it is 0, the sequence's epoch.
    */
   KEY_SEQUENCE,
   /**
@@ -148,5 +149,17 @@ public enum RecordType {
    * {@code 0, stream or 0, kind, milliseconds}: starts an outage, or a hold of timers; see {@code
    * OutageNotes}. It needs cluster version 4.
    */
-  NOTE_OUTAGE
+  NOTE_OUTAGE,
+  /**
+   * {@code tenant, stream, digest of the key, epoch}: a sequence of that epoch came with another
+   * payload.
+   */
+  NOTE_SEQUENCE_REUSE,
+  /** {@code tenant, stream, digest of the key, 0}: drops the hashes of an erased key's payloads. */
+  ERASE_PAYLOAD_HASHES,
+  /**
+   * {@code tenant, stream, id, value}: the named source {@code id} skips from its mark to the
+   * sequence {@code value}; see {@code SourceGaps}.
+   */
+  NOTE_SOURCE_GAP
 }

@@ -40,6 +40,7 @@ public final class BackupReader {
   private final Map<Integer, Released> releasedByStreamId = new HashMap<>();
 
   private final ErasureFilter erasures;
+  private final SourceGaps sourceGaps;
   private final Definitions definitions;
   private final IntBinaryOperator resolveVersion;
 
@@ -49,6 +50,7 @@ public final class BackupReader {
     this.definitions = definitions;
     this.resolveVersion = resolveVersion;
     erasures = state.getErasures().getFilter();
+    sourceGaps = state.getSourceGaps().createCopy();
     for (StreamState stream : state.getStreams().list()) {
       stream.moduleIds.forEach(moduleId -> streamIdsByModuleId.put(moduleId, stream.getId()));
       releasedByStreamId.put(
@@ -91,7 +93,7 @@ public final class BackupReader {
   /** Returns about how many bytes it has read for the row. */
   private int addItems(StoreReader.View store, Table table, KeyValue row, List<BackupItem> items) {
     switch (table) {
-      case MARKS -> SourceMarks.savePage(row.value(), items);
+      case MARKS -> SourceMarks.savePage(row.value(), sourceGaps, items);
       case TOTALS -> UsageTotals.savePage(row.value(), items);
       case OUTBOX_MESSAGES -> {
         OutboxQueue.Id queueId = OutboxQueue.Id.decode(row.key());

@@ -47,6 +47,7 @@ public final class PartitionState {
   private final Wakeups wakeups;
   private final SourceMarks marks;
   private final SourceNames sourceNames;
+  private final SourceGaps sourceGaps = new SourceGaps();
   private final OutageNotes outageNotes = new OutageNotes(this);
   private final RetainedLog retained;
   private final Outboxes outboxes;
@@ -107,6 +108,7 @@ public final class PartitionState {
             outboxes,
             wakeups,
             sourceNames,
+            sourceGaps,
             marks,
             instances,
             changeResults,
@@ -203,6 +205,7 @@ public final class PartitionState {
         + wakeups.getSizeBytes()
         + retained.getSizeBytes()
         + sourceNames.getSizeBytes()
+        + sourceGaps.getSizeBytes()
         + (long) outboxes.getQueues().size() * Outboxes.QUEUE_BYTES;
   }
 
@@ -334,6 +337,10 @@ public final class PartitionState {
 
   public SourceNames getSourceNames() {
     return sourceNames;
+  }
+
+  public SourceGaps getSourceGaps() {
+    return sourceGaps;
   }
 
   public SourceMarks getMarks() {

@@ -11,6 +11,7 @@ import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.SequenceGap;
 import dev.pawl.replication.Replica;
 import java.util.Arrays;
 
@@ -98,7 +99,7 @@ public final class RecordApplier {
         case FORWARD_MARK -> prefetcher.addMark(-entryCursor.getStreamId(), entryCursor.getId());
         case KEY_SEQUENCE ->
             prefetcher.addInstance(
-                table.computeKeyHash(entryCursor.getEffects()),
+                table.computeKeyHash(SequenceRows.viewDigest(entryCursor.getEffects())),
                 SequenceRows.getOwnerId(entryCursor.getStreamId()));
         default -> {}
       }
@@ -123,10 +124,11 @@ public final class RecordApplier {
             state.getInstances().getColdDeltas().canAdd(entryCursor, entry)
                 || state.getInstances().find(entryCursor.getModuleId(), entryCursor.getKey())
                     != null;
-      } else if (entryCursor.getType() == RecordType.KEY_SEQUENCE
-          && !entryCursor.isFirstSequence()) {
+      } else if (entryCursor.isSequenceRecord() && !entryCursor.isFirstSequence()) {
         int ownerId = SequenceRows.getOwnerId(entryCursor.getStreamId());
-        areAllResident &= state.getInstances().find(ownerId, entryCursor.getEffects()) != null;
+        areAllResident &=
+            state.getInstances().find(ownerId, SequenceRows.viewDigest(entryCursor.getEffects()))
+                != null;
       }
     }
     releaseEntry();
@@ -197,7 +199,18 @@ public final class RecordApplier {
           state
               .getOutboxes()
               .trim(editStream(record), record.getId(), record.getValue(), state.getTimeMillis());
-      case KEY_SEQUENCE -> sequenceRows.apply(record, entry);
+      case KEY_SEQUENCE, NOTE_SEQUENCE_REUSE, ERASE_PAYLOAD_HASHES ->
+          sequenceRows.apply(record, entry);
+      case NOTE_SOURCE_GAP -> {
+        long marked = marks.getSequence(marks.find(record.getStreamId(), record.getId()));
+        state
+            .getSourceGaps()
+            .add(
+                record.getTenantId(),
+                record.getStreamId(),
+                record.getId(),
+                new SequenceGap(marked, record.getValue()));
+      }
       case CLAIM_IDEMPOTENCY_KEY -> {
         if (marks.find(record.getStreamId(), record.getId()) == SourceMarks.NO_SLOT) {
           moveMark(record, 0);
@@ -290,6 +303,7 @@ public final class RecordApplier {
       return;
     }
     marks.remove(slot);
+    state.getSourceGaps().remove(record.getStreamId(), record.getId());
     editStream(record).getUsage().add(Resource.SOURCES, -1);
     if (state.getSourceNames().find(record.getId()) != null) {
       state.getSourceNames().dropUnused();

@@ -66,6 +66,11 @@ public final class SequenceRanges {
     return isInexact[index] && !isBound ? Status.UNDECIDABLE : Status.APPLIED;
   }
 
+  /** Returns -1 if there is no range. */
+  long getHighestSequence() {
+    return count == 0 ? -1 : lastSequences[count - 1];
+  }
+
   /** Adds a sequence whose status is {@link Status#UNAPPLIED}. */
   public void add(long sequence) {
     int index = findInsertionIndex(sequence);

@@ -3,13 +3,15 @@ package dev.pawl.engine.state;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 
 /**
- * Keeps each key's {@link SequenceRanges} in the {@link InstanceCache}, which loads, flushes and
+ * Keeps each key's {@link KeySequences} in the {@link InstanceCache}, which loads, flushes and
  * evicts them like instances. A row has the layout of an instance: its module id is derived from
  * the stream's id, its key is a 128-bit keyed hash of the message's key, and its state is the
- * ranges.
+ * sequences.
  */
 public final class SequenceRows {
   public static final int DIGEST_BYTES = 2 * Long.BYTES;
@@ -22,7 +24,8 @@ public final class SequenceRows {
   private final Streams streams;
   private final InstanceTable table;
   private final InstanceCollector collector;
-  private final SequenceRanges ranges = new SequenceRanges();
+  private final KeySequences sequences = new KeySequences();
+  private final WireReader effects = new WireReader(Bytes.EMPTY);
   private final WireWriter encoded = new WireWriter();
   private final Slice digest = new Slice();
 
@@ -41,14 +44,21 @@ public final class SequenceRows {
     return moduleId < 0;
   }
 
-  public static SequenceRanges decode(byte[] row, SequenceRanges ranges) {
-    return ranges.decode(row, Instances.getStateOffset(row), row.length);
+  public static KeySequences decode(byte[] row, long epoch, KeySequences sequences) {
+    return sequences.decode(row, Instances.getStateOffset(row), row.length, epoch);
   }
 
-  /** Applies a {@link RecordType#KEY_SEQUENCE}. A row that exists must be in memory. */
+  /**
+   * Shortens the effects of a record that {@linkplain LogRecord#isSequenceRecord changes a row}.
+   */
+  static Slice viewDigest(Slice effects) {
+    return effects.wrap(effects.getArray(), effects.getOffset(), DIGEST_BYTES);
+  }
+
+  /** Applies a {@link LogRecord#isSequenceRecord}. A row that exists must be in memory. */
   void apply(LogRecord record, byte[] entry) {
     int ownerId = getOwnerId(record.getStreamId());
-    int slot = editRow(ownerId, record.viewEffects(entry, digest));
+    int slot = editRow(ownerId, viewDigest(record.viewEffects(entry, digest)));
     byte[] row = table.get(slot);
     boolean isNew = !Instances.exists(row);
     if (isNew != record.isFirstSequence()) {
@@ -56,17 +66,42 @@ public final class SequenceRows {
           "sequence %d of stream %d has isFirstSequence=%s, unlike its key's row"
               .formatted(record.getValue(), record.getStreamId(), record.isFirstSequence()));
     }
-    decode(row, ranges).add(record.getValue());
     encoded.truncate(0);
-    ranges.encode(encoded);
-    writeRanges(record.getTenantId(), record.getStreamId(), slot);
+    switch (record.getType()) {
+      case NOTE_SEQUENCE_REUSE -> {
+        decode(row, record.getValue(), sequences).suspectReuse();
+        sequences.encode(encoded, /* dropsOtherHashes= */ false);
+      }
+      case ERASE_PAYLOAD_HASHES -> {
+        // Without hashes, a restarted counter that has no epoch would pass as a series of retries.
+        decode(row, 0, sequences).dropHashes();
+        sequences.suspectReuse();
+        sequences.encode(encoded, /* dropsOtherHashes= */ true);
+      }
+      default -> addSequence(row, record.getValue(), record.openEffects(entry, effects));
+    }
+    writeState(record.getTenantId(), record.getStreamId(), slot);
+  }
+
+  private void addSequence(byte[] row, long sequence, WireReader fields) {
+    fields.skip(DIGEST_BYTES);
+    boolean hasHash = fields.hasRemaining();
+    int payloadHash = hasHash ? fields.readInt() : 0;
+    long epoch = fields.hasRemaining() ? fields.readVarint() : 0;
+    decode(row, epoch, sequences).add(sequence);
+    if (hasHash) {
+      sequences.addHash(sequence, payloadHash);
+    } else if (sequences.tryEncodeRangesOnly(encoded)) {
+      return;
+    }
+    sequences.encode(encoded, /* dropsOtherHashes= */ epoch > 0);
   }
 
   /** Creates the row of a key that has none. */
   void restore(StreamState stream, Slice keyDigest, byte[] encodedRanges) {
     encoded.truncate(0);
     encoded.writeRaw(encodedRanges, 0, encodedRanges.length);
-    writeRanges(
+    writeState(
         stream.getTenantId(), stream.getId(), editRow(getOwnerId(stream.getId()), keyDigest));
   }
 
@@ -80,7 +115,7 @@ public final class SequenceRows {
   }
 
   /** Makes {@link #encoded} the state of the row in {@code slot}. */
-  private void writeRanges(int tenantId, int streamId, int slot) {
+  private void writeState(int tenantId, int streamId, int slot) {
     byte[] row = table.get(slot);
     boolean isNew = !Instances.exists(row);
     int oldSize = Instances.getStateSize(row);
@@ -101,5 +136,6 @@ public final class SequenceRows {
 
   void releaseEntry() {
     digest.clear();
+    effects.wrap(Bytes.EMPTY, 0, 0);
   }
 }

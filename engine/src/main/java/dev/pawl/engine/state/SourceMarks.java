@@ -283,7 +283,7 @@ public final class SourceMarks implements RowKind {
   }
 
   /** Adds the marks of a stored page to a backup, except those of ephemeral sources. */
-  static void savePage(byte[] marks, List<BackupItem> items) {
+  static void savePage(byte[] marks, SourceGaps gaps, List<BackupItem> items) {
     for (int offset = 0; offset < marks.length; offset += SLOT_BYTES) {
       int streamId = Bytes.getInt(marks, offset);
       long sourceId = Bytes.getLong(marks, offset + SOURCE_ID_OFFSET);
@@ -302,7 +302,8 @@ public final class SourceMarks implements RowKind {
                 sourceId,
                 sequence,
                 Bytes.getInt(marks, offset + CHECKSUM_OFFSET),
-                Bytes.getLong(marks, offset + STAMP_OFFSET) == FILTER_EPOCH));
+                Bytes.getLong(marks, offset + STAMP_OFFSET) == FILTER_EPOCH,
+                gaps.listGaps(streamId, sourceId)));
       }
     }
   }

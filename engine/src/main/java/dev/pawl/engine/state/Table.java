@@ -19,6 +19,8 @@ enum Table {
   MARKS('m'),
   /** One row: the names of named sources. */
   SOURCE_NAMES('N'),
+  /** One row: the sequences that named sources skipped between their opens. */
+  SOURCE_GAPS('G'),
   /** By page of the streams' totals of messages and fuel. */
   TOTALS('t'),
   /** By module and key: an instance's fields, timers and first page. */

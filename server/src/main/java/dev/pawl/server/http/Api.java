@@ -84,7 +84,8 @@ final class Api {
                     STREAM + "/messages",
                     bindClient(SendEndpoint::sendMessages),
                     "key_field",
-                    "sequence_field")
+                    "sequence_field",
+                    "sequence_epoch_field")
                 .withInputs(BODY, IDEMPOTENCY_KEY),
             Route.of(
                 "GET",

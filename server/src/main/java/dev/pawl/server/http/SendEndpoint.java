@@ -68,6 +68,11 @@ final class SendEndpoint {
       throw Problems.createInvalidArgument(
           "sequence_field needs key_field; without it, a message has the field \"sequence\"");
     }
+    String epochField = findFieldParameter(exchange, "sequence_epoch_field");
+    if (epochField != null && (sequenceField == null || sequenceField.equals(epochField))) {
+      throw Problems.createInvalidArgument(
+          "sequence_epoch_field needs sequence_field, with another field");
+    }
     String tenant = exchange.getPathParameter("tenant");
     String stream = exchange.getPathParameter("stream");
     int streamId = client.findSendStreamId(tenant, stream);
@@ -84,7 +89,9 @@ final class SendEndpoint {
                 exchange,
                 body,
                 new KeySource.Field(keyField),
-                sequenceField == null ? ExtraFields.NONE : ExtraFields.ofSequence(sequenceField));
+                sequenceField == null
+                    ? ExtraFields.NONE
+                    : ExtraFields.ofSequence(sequenceField, epochField));
     List<StreamMessage> messages = rows.stream().map(row -> createMessage(streamId, row)).toList();
     if (idempotencyKey != null && messages.stream().anyMatch(StreamMessage::hasSequence)) {
       throw Problems.createInvalidArgument(
@@ -148,7 +155,7 @@ final class SendEndpoint {
   }
 
   private static StreamMessage createMessage(int streamId, InputRow row) {
-    return new StreamMessage(streamId, row.messageSequence(), row.toMessage());
+    return new StreamMessage(streamId, row.sequenceEpoch(), row.messageSequence(), row.toMessage());
   }
 
   private static boolean isMismatch(SendResult result) {

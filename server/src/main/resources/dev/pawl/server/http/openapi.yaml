@@ -32,6 +32,7 @@ paths:
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same batch under the same key, quoted or not, applies once within 10 minutes. Another batch under that key gets status 422, and none of it applies." }
         - { name: key_field, in: query, schema: { type: string }, description: "Each JSON object of the body is then a whole payload, and this field, or dotted path of fields, is its key." }
         - { name: sequence_field, in: query, schema: { type: string }, description: "With key_field, the field or dotted path that has each object's sequence." }
+        - { name: sequence_epoch_field, in: query, schema: { type: string }, description: "With sequence_field, the field or dotted path that has each object's sequence epoch." }
       requestBody:
         required: true
         description: A single object, or one object per line, is accepted too.
@@ -905,6 +906,7 @@ components:
       properties:
         key: { type: string }
         sequence: { type: integer, format: int64, minimum: 0, description: "Identifies the message within its stream and key, so that it applies once however late it is repeated. A string of digits is accepted too." }
+        sequence_epoch: { type: integer, format: int64, minimum: 0, default: 0, description: "Part of the sequence's identity. Raise it whenever the key's sequence starts again, as a boot count does. A string of digits is accepted too." }
         payload: { description: "A string is sent as UTF-8, and any other value as its JSON text without whitespace. Required, unless there is payload_base64." }
         payload_base64: { type: string, contentEncoding: base64 }
     StreamMessage:

@@ -12,7 +12,6 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sha256;
 import dev.pawl.sandbox.WatCompiler;
-import dev.pawl.testing.ExpectedFailure;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -439,7 +438,6 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "core2/11", message = "state after an acknowledged send")
   void restartedCounterIsAppliedOrRefusedAfterAnErasure() throws Exception {
     Caller admin = createTenant("restarted-counter");
     String message = "{\"key\":\"k\",\"sequence\":0,\"payload\":\"%s\"}";

@@ -80,7 +80,7 @@ class HttpApiTest extends HttpTestBase {
     String body =
         """
         [{"key": "a/b é+", "payload": {"x": 1.50, "é": [1e400]}}, {"payload": "é", "key": "text"}]
-        {"key": "binary", "payload_base64": "AP8="} {"key": 7, "payload": 1.0, "note": "ignored"}
+        {"key": "binary", "payload_base64": "AP8="} {"key": 7, "payload": 1.0}
         """;
     assertThat(caller.callSuccessfully("POST", "/messages", "\uFEFF" + body))
         .contains("\"applied\":4");

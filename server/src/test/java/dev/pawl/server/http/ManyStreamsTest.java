@@ -120,12 +120,18 @@ class ManyStreamsTest extends HttpTestBase {
                     + largest
                     + template.formatted("null")))
         .contains("\"applied\":2,\"duplicates\":2");
-    assertThat(
-            caller.callSuccessfully(
-                "POST",
-                "/messages?key_field=a.id&sequence_field=a.n",
-                "{\"a\":{\"n\":5,\"id\":7}} {\"a\":{\"id\":7,\"n\":0}}"))
+    String fields = "/messages?key_field=a.id&sequence_field=a.n";
+    String unused = "{\"a\":{\"id\":7,\"n\":0}}";
+    assertThat(caller.callSuccessfully("POST", fields, unused + unused))
         .contains("\"applied\":1,\"duplicates\":1");
+    String reused = "{\"a\":{\"n\":5,\"id\":7},\"boot\":2}";
+    assertProblem(caller.call("POST", fields, reused), 422, "SOURCE_MISMATCH");
+    assertThat(caller.callSuccessfully("POST", fields + "&sequence_epoch_field=boot", reused))
+        .contains("\"applied\":1");
+    assertProblem(
+        caller.call("POST", "/messages", template.formatted("8,\"seq\":8")),
+        400,
+        "INVALID_ARGUMENT");
 
     for (String invalid :
         List.of("-1", "1.0", "1e3", "9223372036854775808", "\"\"", "[1]", "true")) {
@@ -140,7 +146,7 @@ class ManyStreamsTest extends HttpTestBase {
         caller.call("POST", "/messages", template.formatted(9), "Idempotency-Key", "k"),
         400,
         "INVALID_ARGUMENT");
-    assertThat(readEventFields(caller, "data", "")).hasSize(6);
+    assertThat(readEventFields(caller, "data", "")).hasSize(7);
     String missing = template.formatted(1).replace("/gps", "/none");
     assertProblem(
         operator.call("POST", "/v1/messages", missing + template.formatted(9)),

@@ -29,7 +29,10 @@ public enum Invariant {
   OUTBOXES_ARE_BOUNDED,
   /** A tenant's backlog over all partitions stays within twice its quota. */
   QUOTAS_ARE_BOUNDED,
-  /** A key's sequence applies once, and one that did not apply is never called a duplicate. */
+  /**
+   * A sequence of a key or named source applies once, and a message that did not apply is no
+   * duplicate.
+   */
   SEQUENCES_APPLY_ONCE,
   /** An acknowledged message's input is on two disks, so it survives the loss of any one. */
   INPUTS_ON_TWO_DISKS,

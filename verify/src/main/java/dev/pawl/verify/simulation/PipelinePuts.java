@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.Partitioner;
@@ -14,7 +17,8 @@ import java.util.Map;
 
 /**
  * Replaces the counts of a {@link PipelineRun}'s instances, one put at a time, each with the next
- * multiple of {@link #COUNT_STEP}. So a count shows the last put before it.
+ * multiple of {@link #COUNT_STEP}. So a count shows the last put before it. Between them, it writes
+ * back the count that it has read, with the etag, which must lose no message.
  */
 final class PipelinePuts {
   static final int COUNT_STEP = 1_000_000;
@@ -44,7 +48,8 @@ final class PipelinePuts {
   }
 
   void scheduleNext() {
-    client.scheduleWithin(MAX_INTERVAL_MILLIS, this::putCount);
+    client.scheduleWithin(
+        MAX_INTERVAL_MILLIS, environment.drawBoolean(0.5) ? this::putCount : this::writeBack);
   }
 
   void stop(DataLossRun.Waiter waiter) {
@@ -67,10 +72,49 @@ final class PipelinePuts {
     client.callUntilSuccess(
         partitioner.getPartition(streamId, key.getBytes(UTF_8)),
         new PutInstances(streamId, PipelineRun.MODULE, List.of(state), null),
-        _ -> {
-          isPending = false;
-          scheduleNext();
-        });
+        _ -> finishPut());
+  }
+
+  private void writeBack() {
+    int streamId =
+        requireNonNull(streamIdsByName.get(environment.drawElement(PipelineHistory.STREAMS)));
+    String key = history.drawKey();
+    int partition = partitioner.getPartition(streamId, key.getBytes(UTF_8));
+    GetInstance read = new GetInstance(streamId, PipelineRun.MODULE, key);
+    if (!isStopped) {
+      isPending = true;
+      client.call(
+          partition,
+          read,
+          instance ->
+              client.scheduleWithin(
+                  MAX_INTERVAL_MILLIS, () -> putIfUnchanged(partition, streamId, instance)),
+          failure -> finishWriteBack(read, failure, ErrorCode.NOT_FOUND));
+    }
+  }
+
+  private void putIfUnchanged(int partition, int streamId, Instance instance) {
+    // A rebuild starts at this put, so all earlier messages must count as configured.
+    byte[] edited = instance.state().clone();
+    Bytes.putInt(edited, Integer.BYTES, Bytes.getInt(edited, 0) % COUNT_STEP);
+    InstanceState state =
+        new InstanceState(instance.key(), edited).withEtag(requireNonNull(instance.etag()));
+    PutInstances put = new PutInstances(streamId, PipelineRun.MODULE, List.of(state), 0L);
+    client.callUntilDecided(
+        partition,
+        put,
+        _ -> finishPut(),
+        failure -> finishWriteBack(put, failure, ErrorCode.GENERATION_MISMATCH));
+  }
+
+  private void finishWriteBack(Object request, Failure failure, ErrorCode expectedCode) {
+    Client.requireExpected(request, failure, expectedCode);
+    finishPut();
+  }
+
+  private void finishPut() {
+    isPending = false;
+    scheduleNext();
   }
 
   /**

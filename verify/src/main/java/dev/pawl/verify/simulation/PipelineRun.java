@@ -105,6 +105,11 @@ final class PipelineRun {
       erasures.start();
     }
     Partitioner firstPartitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
+    SkippingProducer skipping =
+        hasRestore ? null : new SkippingProducer(environment, cluster, firstPartitioner, waiter);
+    if (skipping != null) {
+      skipping.openSource();
+    }
     Gateways senders =
         new Gateways(environment, cluster, history, firstPartitioner, streamIdsByName);
     gateways = senders;
@@ -125,6 +130,9 @@ final class PipelineRun {
       waitUntilSettled();
     }
 
+    if (skipping != null) {
+      skipping.stop();
+    }
     puts.stop(waiter);
     rebuilds.stop(waiter);
     waitForResults(senders);
