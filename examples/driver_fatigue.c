@@ -249,9 +249,11 @@ void on_message(void) {
   if (alert.length > 0) pawl_emit(alert.bytes, alert.length);
 }
 
-/* Starts a new layout, so that a rollback passes no spans to a version that would misread them. */
-void on_upgrade(int32_t previous_version) {
-  (void)previous_version;
+/* Spans have a layout of their own, so a rollback passes none to a version that would misread them. */
+int32_t state_version(void) { return 2; }
+
+void on_upgrade(int32_t previous_state_version) {
+  (void)previous_state_version;
   State state;
   load_state(&state);
   save_state(&state);

@@ -1,9 +1,13 @@
 // The Pawl guest interface for AssemblyScript. Compile with `asc --runtime stub`.
 //
-// A module exports on_message(), and optionally on_timer(id: i32) and
-// on_upgrade(previousVersion: i32). Only the state survives a callback: linear memory and globals
-// start from the module's image every time, so no garbage collector is needed. `throw` and a failed
-// `assert` trap, which discards all effects of the callback and records a dead letter.
+// A module exports on_message(), and optionally on_timer(id: i32). Only the state survives a
+// callback: linear memory and globals start from the module's image every time, so no garbage
+// collector is needed. `throw` and a failed `assert` trap, which discards all effects of the
+// callback and records a dead letter.
+//
+// To change the form of the state, export the functions state_version(): i32, which is 1 at first,
+// and on_upgrade(previousStateVersion: i32). That converts the states of the version before it, or
+// of all from oldest_state_version(): i32.
 //
 // Top-level code runs once, before the image is taken, and may only call readConfig.
 

@@ -22,8 +22,15 @@ __attribute__((export_name("on_message"))) void on_message(void);
 /* Called once when the deadline of timer `id` has passed. */
 __attribute__((export_name("on_timer"))) void on_timer(int32_t id);
 
-/* Called before the first callback on a state that `previous_version` of the module wrote. */
-__attribute__((export_name("on_upgrade"))) void on_upgrade(int32_t previous_version);
+/* Converts a state of an earlier state_version, before any other callback sees it. */
+__attribute__((export_name("on_upgrade"))) void on_upgrade(int32_t previous_state_version);
+
+/* Declarations. A module that defines on_upgrade must define the first. */
+
+/* Numbers the form of the state. By default it is the previous version's, and at first 1. */
+__attribute__((export_name("state_version"))) int32_t state_version(void);
+/* The oldest state_version that on_upgrade converts. By default it is state_version - 1. */
+__attribute__((export_name("oldest_state_version"))) int32_t oldest_state_version(void);
 
 /*
  * Runs the functions that have __attribute__((constructor)), and those of C++ objects. Pawl calls it

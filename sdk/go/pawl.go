@@ -1,9 +1,12 @@
 // Package pawl is the Pawl guest interface for Go.
 //
-// A module exports on_message(), and optionally on_timer(id int32) and
-// on_upgrade(previousVersion int32), with go:wasmexport. Only the state survives a callback: the
-// heap and all variables start from the module's image every time. A panic discards all effects of
-// the callback and records a dead letter.
+// A module exports on_message(), and optionally on_timer(id int32), with go:wasmexport. Only the
+// state survives a callback: the heap and all variables start from the module's image every time. A
+// panic discards all effects of the callback and records a dead letter.
+//
+// To change the form of the state, export state_version() int32, which is 1 at first, and
+// on_upgrade(previousStateVersion int32). That converts the states of the version before it, or of
+// all from oldest_state_version() int32.
 package pawl
 
 import "unsafe"

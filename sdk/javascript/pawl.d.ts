@@ -2,7 +2,9 @@
 //
 //   onMessage(message: Message, context: Context)
 //   onTimer(id: number, context: Context), optionally
-//   onUpgrade(previousVersion: number, context: Context), optionally
+//   stateVersion: number, optionally: the form of the state; by default the previous version's, and at first 1
+//   onUpgrade(previousStateVersion: number, context: Context), optionally, and only with stateVersion
+//   oldestStateVersion: number, optionally: the oldest that onUpgrade converts; by default stateVersion - 1
 //
 // Only the state survives a callback: every variable starts from the value that the script's
 // top-level code left. An exception discards all effects of the callback and records a dead letter.

@@ -14,7 +14,12 @@ static CONSTRUCTOR: extern "C" fn() = count_steps;
 pawl::export_callbacks! {
     initialize() = load_config;
     on_message() = check_steps;
+    on_upgrade(previous_state_version) = convert_state;
 }
+
+pawl::export_state_version!(3, oldest = 1);
+
+fn convert_state(_previous_state_version: i32) {}
 
 fn load_config() {
     CONFIG.set(pawl::read_config()).unwrap();

@@ -45,3 +45,12 @@ func checkRuntime() {
 }
 
 func main() {}
+
+//go:wasmexport state_version
+func getStateVersion() int32 { return 3 }
+
+//go:wasmexport oldest_state_version
+func getOldestStateVersion() int32 { return 1 }
+
+//go:wasmexport on_upgrade
+func convertState(int32) {}

@@ -16,3 +16,9 @@ void on_message(void) {
   if (step_count == 3000000) pawl_emit(config, pawl_config_size());
   pawl_send("sink", 4, "total", 5, "sent", 4);
 }
+
+int32_t state_version(void) { return 3; }
+
+int32_t oldest_state_version(void) { return 1; }
+
+void on_upgrade(int32_t previous_state_version) { (void)previous_state_version; }

@@ -13,3 +13,13 @@ export function on_message(): void {
   pawl.emit(config);
   pawl.send("sink", "total", String.UTF8.encode("sent"));
 }
+
+export function state_version(): i32 {
+  return 3;
+}
+
+export function oldest_state_version(): i32 {
+  return 1;
+}
+
+export function on_upgrade(_previousStateVersion: i32): void {}

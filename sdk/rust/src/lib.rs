@@ -49,6 +49,7 @@ mod host {
 // argument.
 
 /// Exports functions as callbacks. `on_message` is required, and the others are optional.
+/// `on_upgrade` needs [`export_state_version`].
 ///
 /// `initialize` comes first. It runs once, before the module's image is taken, so every callback
 /// finds the statics that it fills. Of this crate's functions, it may only call [`read_config`]
@@ -59,7 +60,7 @@ mod host {
 ///     initialize() = build_tables;
 ///     on_message() = count_message;
 ///     on_timer(id) = report_silence;
-///     on_upgrade(previous_version) = convert_state;
+///     on_upgrade(previous_state_version) = convert_state;
 /// }
 /// ```
 #[macro_export]
@@ -91,6 +92,31 @@ macro_rules! export_callbacks {
             initialize() = $crate::skip_initializer;
             $($callback($($argument)?) = $handler;)+
         }
+    };
+}
+
+/// Numbers the form of the state. Without it, a module has its previous version's, and at first 1.
+///
+/// `on_upgrade` converts the states of the version before this one, or of all from `oldest`.
+///
+/// ```ignore
+/// pawl::export_state_version!(2);
+/// pawl::export_state_version!(3, oldest = 1);
+/// ```
+#[macro_export]
+macro_rules! export_state_version {
+    ($version:expr $(, oldest = $oldest:expr)?) => {
+        const _: () = {
+            #[export_name = "state_version"]
+            extern "C" fn get_pawl_state_version() -> i32 {
+                $version
+            }
+
+            $(#[export_name = "oldest_state_version"]
+            extern "C" fn get_pawl_oldest_state_version() -> i32 {
+                $oldest
+            })?
+        };
     };
 }
 

@@ -266,7 +266,17 @@ __attribute__((constructor)) static void start_runtime(void) {
   }
 }
 
-/* Evaluates the input as a module. Bit 0 of the result is set for onTimer, and bit 1 for onUpgrade. */
+static int32_t declared_state_version;
+static int32_t declared_oldest_state_version;
+
+int32_t state_version(void) { return declared_state_version; }
+
+int32_t oldest_state_version(void) { return declared_oldest_state_version; }
+
+/*
+ * Evaluates the input as a module. Bits 0 to 3 of the result are set for the exports onTimer,
+ * onUpgrade, stateVersion and oldestStateVersion.
+ */
 __attribute__((export_name("load_script"))) int32_t load_script(void) {
   size_t size;
   char *text = copy_source(SOURCE_INPUT, &size);
@@ -278,6 +288,8 @@ __attribute__((export_name("load_script"))) int32_t load_script(void) {
   JSValue exports = check_result(JS_GetModuleNamespace(context, definition));
   JSValue binding = check_result(JS_Call(context, entries[BIND_EXPORTS], JS_UNDEFINED, 1, &exports));
   bound_on_message = JS_GetPropertyStr(context, binding, "boundOnMessage");
+  declared_state_version = JS_VALUE_GET_INT(JS_GetPropertyStr(context, binding, "stateVersion"));
+  declared_oldest_state_version = JS_VALUE_GET_INT(JS_GetPropertyStr(context, binding, "oldestStateVersion"));
   JSValue flags = JS_GetPropertyStr(context, binding, "flags");
   forget_free_blocks();
   return JS_VALUE_GET_INT(flags);
@@ -298,4 +310,4 @@ void on_message(void) { finish_callback(JS_Call(context, bound_on_message, JS_UN
 
 void on_timer(int32_t id) { run_event(RUN_TIMER, id); }
 
-void on_upgrade(int32_t previous_version) { run_event(RUN_UPGRADE, previous_version); }
+void on_upgrade(int32_t previous_state_version) { run_event(RUN_UPGRADE, previous_state_version); }

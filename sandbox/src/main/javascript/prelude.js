@@ -108,9 +108,18 @@
     for (const name of ["onTimer", "onUpgrade"]) {
       if (name in exports && typeof exports[name] !== "function") throwError(`export ${name} is not a function`);
     }
+    for (const name of ["stateVersion", "oldestStateVersion"]) {
+      if (name in exports && exports[name] !== (exports[name] | 0)) throwError(`export ${name} is not a 32-bit integer`);
+    }
     return {
       boundOnMessage: onMessage.bind(undefined, message, context),
-      flags: (onTimer ? 1 : 0) | (onUpgrade ? 2 : 0),
+      flags:
+        (onTimer ? 1 : 0) |
+        (onUpgrade ? 2 : 0) |
+        ("stateVersion" in exports ? 4 : 0) |
+        ("oldestStateVersion" in exports ? 8 : 0),
+      stateVersion: exports.stateVersion | 0,
+      oldestStateVersion: exports.oldestStateVersion | 0,
     };
   }
 
@@ -133,7 +142,7 @@
   return [
     bindExports,
     (id) => onTimer(id, context),
-    (previousVersion) => onUpgrade(previousVersion, context),
+    (previousStateVersion) => onUpgrade(previousStateVersion, context),
     (state) => encodeJson(state, checkStateValue),
     throwIfRejected,
     trackRejection,

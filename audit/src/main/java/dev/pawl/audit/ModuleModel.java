@@ -14,46 +14,23 @@ import java.util.stream.Stream;
  * @param versions those since its state was last reset
  */
 record ModuleModel(long createdAtNanos, List<Version> versions, Map<String, Instance> instances) {
-  record Layout(int number, int build) {}
-
-  /**
-   * One deploy or rollback.
-   *
-   * @param layouts those whose conversions are in force under this version, ending with its own
-   */
-  record Version(
-      int number, int build, List<Layout> layouts, boolean isRollback, boolean isForced) {
-    int getLayoutNumber() {
-      return layouts.getLast().number();
+  /** One deploy or rollback. */
+  record Version(int number, int build, int layout, boolean isRollback) {
+    boolean acceptsLayout(int stateLayout) {
+      return stateLayout == layout || (stateLayout < layout && TraceGuest.exportsUpgrade(build));
     }
   }
 
-  /**
-   * One key's state.
-   *
-   * @param forcedLayoutNumber the layout to which a forced rollback passes the state at its next
-   *     callback or read, or else {@code layoutNumber}
-   */
-  record Instance(int layoutNumber, int forcedLayoutNumber, List<TraceGuest.Entry> trace) {
-    Instance(int layoutNumber, List<TraceGuest.Entry> trace) {
-      this(layoutNumber, layoutNumber, trace);
-    }
-
-    /** A version that has the state's layout again cancels a forced rollback that is pending. */
-    Instance planFor(Version version) {
-      if (version.layouts().stream().anyMatch(layout -> layout.number() == layoutNumber)) {
-        return new Instance(layoutNumber, trace);
-      }
-      return version.isForced()
-          ? new Instance(
-              layoutNumber, Math.min(forcedLayoutNumber, version.getLayoutNumber()), trace)
-          : this;
-    }
-  }
+  /** One key's state. */
+  record Instance(int layout, List<TraceGuest.Entry> trace) {}
 
   static ModuleModel create(long createdAtNanos, int number, int build) {
-    Version first = new Version(number, build, List.of(new Layout(number, build)), false, false);
+    Version first = new Version(number, build, chooseLayout(build, 1), false);
     return new ModuleModel(createdAtNanos, List.of(first), Map.of());
+  }
+
+  private static int chooseLayout(int build, int inheritedLayout) {
+    return TraceGuest.exportsUpgrade(build) ? TraceGuest.getDeclaredLayout(build) : inheritedLayout;
   }
 
   Version getCurrentVersion() {
@@ -65,67 +42,61 @@ record ModuleModel(long createdAtNanos, List<Version> versions, Map<String, Inst
     return instance == null ? List.of() : instance.trace();
   }
 
-  ModuleModel deployBuild(int build) {
+  /** Returns empty if the deploy is refused. */
+  Optional<ModuleModel> deployBuild(int build) {
     Version current = getCurrentVersion();
     if (current.build() == build) {
-      return this;
+      return Optional.of(this);
     }
-    int number = current.number() + 1;
-    List<Layout> layouts =
-        versions.stream()
-            .filter(version -> version.build() == build)
-            .findFirst()
-            .map(Version::layouts)
-            .orElse(
-                TraceGuest.exportsUpgrade(build)
-                    ? concat(current.layouts(), List.of(new Layout(number, build)))
-                    : current.layouts());
-    return addVersion(new Version(number, build, layouts, false, false));
+    Version next =
+        new Version(current.number() + 1, build, chooseLayout(build, current.layout()), false);
+    return instances.values().stream().allMatch(instance -> next.acceptsLayout(instance.layout()))
+            && versions.stream()
+                .noneMatch(it -> it.build() == build && it.layout() != next.layout())
+        ? Optional.of(addVersion(next))
+        : Optional.empty();
   }
 
   /** Undoes the last deploy, or returns empty if the module has had only one binary. */
-  Optional<ModuleModel> rollBackDeploy(boolean isForced) {
+  Optional<ModuleModel> rollBackDeploy() {
     Version current = getCurrentVersion();
-    if (current.isRollback() && (current.isForced() || !isForced)) {
+    if (current.isRollback()) {
       return Optional.of(this);
     }
     return versions.reversed().stream()
-        .filter(version -> current.isRollback() || version.build() != current.build())
+        .filter(version -> version.build() != current.build())
         .findFirst()
         .map(
             target ->
                 addVersion(
-                    new Version(
-                        current.number() + 1, target.build(), target.layouts(), true, isForced)));
+                    new Version(current.number() + 1, target.build(), target.layout(), true)));
   }
 
-  /** Runs each conversion that the instance has missed, as a read or a message does. */
+  /** Converts the instance if it needs that, as a read, a message or a migration does. */
   ModuleModel convertInstance(String key) {
     Instance instance = instances.get(key);
-    if (instance == null) {
+    Version current = getCurrentVersion();
+    if (instance == null
+        || instance.layout() == current.layout()
+        || !current.acceptsLayout(instance.layout())) {
       return this;
     }
-    instance = new Instance(instance.forcedLayoutNumber(), instance.trace());
-    for (Layout layout : getCurrentVersion().layouts()) {
-      if (layout.number() > instance.layoutNumber()) {
-        TraceGuest.Entry entry = new TraceGuest.Entry(layout.build(), TraceGuest.UPGRADE_ID);
-        instance = new Instance(layout.number(), concat(instance.trace(), List.of(entry)));
-      }
-    }
-    return putInstance(key, instance);
+    TraceGuest.Entry entry = new TraceGuest.Entry(current.build(), TraceGuest.UPGRADE_ID);
+    return putInstance(
+        key, new Instance(current.layout(), concat(instance.trace(), List.of(entry))));
   }
 
   ModuleModel applyMessage(String key, int messageId) {
-    Instance empty = new Instance(getCurrentVersion().getLayoutNumber(), List.of());
+    Instance empty = new Instance(getCurrentVersion().layout(), List.of());
     Instance instance = convertInstance(key).instances.getOrDefault(key, empty);
     Version version =
         versions.reversed().stream()
-            .filter(candidate -> candidate.getLayoutNumber() == instance.layoutNumber())
+            .filter(candidate -> candidate.layout() == instance.layout())
             .findFirst()
             .orElseThrow();
     TraceGuest.Entry entry = new TraceGuest.Entry(version.build(), messageId);
     return putInstance(
-        key, new Instance(instance.layoutNumber(), concat(instance.trace(), List.of(entry))));
+        key, new Instance(instance.layout(), concat(instance.trace(), List.of(entry))));
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {
@@ -133,9 +104,7 @@ record ModuleModel(long createdAtNanos, List<Version> versions, Map<String, Inst
   }
 
   private ModuleModel addVersion(Version version) {
-    Map<String, Instance> next = new HashMap<>(instances);
-    next.replaceAll((_, instance) -> instance.planFor(version));
-    return new ModuleModel(createdAtNanos, concat(versions, List.of(version)), next);
+    return new ModuleModel(createdAtNanos, concat(versions, List.of(version)), instances);
   }
 
   private ModuleModel putInstance(String key, Instance instance) {

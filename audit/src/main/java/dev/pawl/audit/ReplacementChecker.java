@@ -85,9 +85,13 @@ final class ReplacementChecker {
     if (step.kind() != Step.Kind.UPGRADE) {
       return step.build() == previous.build();
     }
-    Integer nextBuild = visibleAtNanosByBuild.higherKey(previous.build());
-    return nextBuild != null
-        && step.build() == nextBuild
-        && !requireNonNull(deploymentsByBuild.get(nextBuild)).resetsState();
+    // Each build has a layout of its own, one above its number, and converts in one step.
+    return step.build() > previous.build()
+        && step.argument() == previous.build() + 1
+        && visibleAtNanosByBuild
+            .subMap(previous.build(), false, step.build(), true)
+            .keySet()
+            .stream()
+            .noneMatch(build -> requireNonNull(deploymentsByBuild.get(build)).resetsState());
   }
 }

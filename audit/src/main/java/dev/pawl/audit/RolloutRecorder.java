@@ -46,7 +46,7 @@ final class RolloutRecorder {
       Deployment end =
           Workload.drawBelow(2) == 0
               ? admin.promoteRollout(tenant, SECOND_STREAM, MODULE, 100)
-              : admin.abortRollout(tenant, SECOND_STREAM, MODULE, /* isForced= */ false);
+              : admin.abortRollout(tenant, SECOND_STREAM, MODULE);
       checkVersions(version -> version == end.module().getCurrentVersion().number());
       isUncertain = false;
       workload.history.incrementCounter("rollout.CONFIRMED");
@@ -60,7 +60,7 @@ final class RolloutRecorder {
 
   private void abortRunningRollout() {
     try {
-      admin.abortRollout(workload.tenant, SECOND_STREAM, MODULE, /* isForced= */ false);
+      admin.abortRollout(workload.tenant, SECOND_STREAM, MODULE);
     } catch (PawlException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
         throw e;

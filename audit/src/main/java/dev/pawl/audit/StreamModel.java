@@ -1,6 +1,7 @@
 package dev.pawl.audit;
 
 import static dev.pawl.audit.Answer.Status.DONE;
+import static dev.pawl.protocol.ErrorCode.INVALID_ARGUMENT;
 import static dev.pawl.protocol.ErrorCode.NOT_FOUND;
 import static dev.pawl.protocol.ErrorCode.NO_MODULE;
 
@@ -43,20 +44,21 @@ record StreamModel(
             return new Effect<>(state, NOT_FOUND);
           }
           int number = module.getCurrentVersion().number() + 1;
-          return state.replaceModule(
+          ModuleModel next =
               resetsState
                   ? ModuleModel.create(module.createdAtNanos(), number, build)
-                  : module.deployBuild(build));
+                  : module.deployBuild(build).orElse(null);
+          return next == null ? new Effect<>(state, INVALID_ARGUMENT) : state.replaceModule(next);
         });
   }
 
-  static Operation<StreamModel> rollBackDeploy(boolean isForced, Answer answer) {
+  static Operation<StreamModel> rollBackDeploy(Answer answer) {
     return new Operation<>(
-        isForced ? "roll back with force" : "roll back",
+        "roll back",
         answer,
         state -> {
           ModuleModel module = state.resolveModule(answer);
-          ModuleModel next = module == null ? null : module.rollBackDeploy(isForced).orElse(null);
+          ModuleModel next = module == null ? null : module.rollBackDeploy().orElse(null);
           return next == null ? new Effect<>(state, NOT_FOUND) : state.replaceModule(next);
         });
   }
@@ -109,6 +111,21 @@ record StreamModel(
           return new Effect<>(
               state.runCallbacks(key, state.module, converted), converted.getTrace(key));
         });
+  }
+
+  /** One key's part of a migration, which may have taken effect even if the migration failed. */
+  static Operation<StreamModel> migrateInstance(String key, Answer answer) {
+    return new Operation<>(
+        "migrate " + key,
+        answer.result() == DONE
+            ? answer
+            : new Answer(answer.interval(), Answer.Status.NO_ANSWER, answer.detail()),
+        state ->
+            state.module == null
+                ? new Effect<>(state, NOT_FOUND)
+                : new Effect<>(
+                    state.runCallbacks(key, state.module, state.module.convertInstance(key)),
+                    DONE));
   }
 
   static Operation<StreamModel> readOutputs(String key, Answer answer) {

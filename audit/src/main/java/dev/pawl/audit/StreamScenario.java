@@ -22,9 +22,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Deploys, resets, rolls back and removes under one stream name, with messages and reads between
- * and during the changes. A removal is in force only once it has a definite answer, so nothing else
- * runs until then.
+ * Deploys, resets, migrates, rolls back and removes under one stream name, with messages and reads
+ * between and during the changes. A removal is in force only once it has a definite answer, so
+ * nothing else runs until then.
  */
 final class StreamScenario {
   private static final int CHANGE_COUNT = 16;
@@ -51,14 +51,15 @@ final class StreamScenario {
     deployNextBuild(false);
     for (int index = 0; index < CHANGE_COUNT && countUnknown() < MAX_UNKNOWN_COUNT; index++) {
       sendAndRead();
-      switch (Workload.drawBelow(12)) {
+      switch (Workload.drawBelow(13)) {
         case 0, 1 ->
             replaceAfterRemoval(() -> operator.removeStream(tenant), StreamModel::removeStream);
         case 2 ->
             replaceAfterRemoval(() -> operator.removeModule(tenant), StreamModel::removeModule);
         case 3 -> runDuringTraffic(() -> deployNextBuild(true));
         case 4 -> runDuringTraffic(() -> deployBuild(false));
-        case 5, 6, 7 -> runDuringTraffic(() -> rollBackDeploy(Workload.drawBelow(3) == 0));
+        case 5, 6, 7 -> runDuringTraffic(this::rollBackDeploy);
+        case 8 -> runDuringTraffic(this::migrateInstances);
         default -> runDuringTraffic(() -> deployNextBuild(false));
       }
     }
@@ -125,16 +126,29 @@ final class StreamScenario {
     recordChange(StreamModel.deployBuild(build, resetsState, answer));
   }
 
-  private void rollBackDeploy(boolean isForced) {
+  private void migrateInstances() {
+    Answer answer =
+        operator.callJavaOrHttp(
+            "migrate",
+            client -> {
+              client.getAdmin().migrateInstances(tenant, STREAM, MODULE);
+              return Answer.Status.DONE;
+            },
+            new Request("POST", Operator.getModulePath(tenant) + "/migrate"),
+            _ -> Answer.Status.DONE);
+    for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
+      operations.add(StreamModel.migrateInstance(History.formatKey(keyIndex), answer));
+    }
+  }
+
+  private void rollBackDeploy() {
     Answer answer =
         operator.callJavaOrHttp(
             "roll_back",
-            client ->
-                decodeDeployment(
-                    client.getAdmin().restoreVersion(tenant, STREAM, MODULE, 0, isForced)),
-            new Request("POST", Operator.getModulePath(tenant) + "/rollback?force=" + isForced),
+            client -> decodeDeployment(client.getAdmin().restoreVersion(tenant, STREAM, MODULE, 0)),
+            new Request("POST", Operator.getModulePath(tenant) + "/rollback"),
             StreamScenario::parseDeployment);
-    recordChange(StreamModel.rollBackDeploy(isForced, answer));
+    recordChange(StreamModel.rollBackDeploy(answer));
   }
 
   private void sendMessage(String key) {

@@ -27,6 +27,12 @@ final class TraceGuest {
 
   private TraceGuest() {}
 
+  /** Returns the {@code state_version} of a build that converts. Any other declares none. */
+  static int getDeclaredLayout(int build) {
+    return build + 1;
+  }
+
+  /** Such a build converts every earlier layout. */
   static boolean exportsUpgrade(int build) {
     return build % 2 == 1;
   }
@@ -57,12 +63,20 @@ final class TraceGuest {
   }
 
   private static byte[] compileBuild(int build) {
+    String declarations =
+        """
+        (func (export "state_version") (result i32) (i32.const %d))
+        (func (export "oldest_state_version") (result i32) (i32.const 1))
+        """
+            .formatted(getDeclaredLayout(build));
     byte[] wasm =
         GuestCompiler.compileResource(
             "trace.wat",
             Map.of(
                 "BUILD",
                 Integer.toString(build),
+                "DECLARATIONS",
+                exportsUpgrade(build) ? declarations : "",
                 "EXPORT_UPGRADE",
                 exportsUpgrade(build) ? "(export \"on_upgrade\")" : ""));
     try {

@@ -69,6 +69,10 @@
     (i64.store (i32.const 16) (i64.const 0))
     (call $end))
 
-  (func (export "on_upgrade") (param $previous_version i32)
-    (call $begin (i64.const 2) (i64.extend_i32_u (local.get $previous_version)))
+  (func (export "state_version") (result i32)
+    (i32.add (i32.wrap_i64 (global.get $build)) (i32.const 1)))
+  (func (export "oldest_state_version") (result i32) (i32.const 1))
+
+  (func (export "on_upgrade") (param $previous_layout i32)
+    (call $begin (i64.const 2) (i64.extend_i32_u (local.get $previous_layout)))
     (call $end)))

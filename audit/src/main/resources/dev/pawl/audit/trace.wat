@@ -19,5 +19,6 @@
     (call $input_read (i32.const 4) (i32.const 0) (i32.const 4))
     (call $append_entry))
 
-  (func EXPORT_UPGRADE (param $previous_version i32)
+  DECLARATIONS
+  (func EXPORT_UPGRADE (param $previous_layout i32)
     (call $append_entry)))

@@ -3,6 +3,7 @@ package dev.pawl.audit;
 import static dev.pawl.audit.Answer.Status.DONE;
 import static dev.pawl.audit.Answer.Status.NO_ANSWER;
 import static dev.pawl.audit.TraceGuest.UPGRADE_ID;
+import static dev.pawl.protocol.ErrorCode.INVALID_ARGUMENT;
 import static dev.pawl.protocol.ErrorCode.NOT_FOUND;
 import static dev.pawl.protocol.ErrorCode.NO_MODULE;
 import static dev.pawl.protocol.ErrorCode.OUTCOME_UNKNOWN;
@@ -139,37 +140,47 @@ class AdministrationCheckTest {
     @Test
     void findsAConversionAfterItsRollback() {
       deployBuild(3, false, new Deployment(2, 3, true));
-      rollBackToBuild2(false);
+      rollBackToBuild2();
       assertOnlyFirstIsRead(List.of(FIRST), List.of(FIRST, UPGRADE));
     }
 
     @Test
     void findsAConvertedStateOnTheRestoredBuild() {
-      recordConversionAndRollback(false);
+      recordConversionAndRollback();
       assertOnlyFirstIsRead(
           List.of(FIRST, UPGRADE, new Entry(3, 2)), List.of(FIRST, UPGRADE, new Entry(2, 2)));
     }
 
     @Test
-    void findsAStateThatAForcedRollbackLeftBehind() {
-      recordConversionAndRollback(true);
-      assertOnlyFirstIsRead(
-          List.of(FIRST, UPGRADE, new Entry(2, 2)), List.of(FIRST, UPGRADE, new Entry(3, 2)));
+    void findsADeployThatLeavesAnIdleInstanceBehind() {
+      deployBuild(3, false, new Deployment(2, 3, true));
+      assertOnlyFirst(
+          StreamModel.deployBuild(4, false, createAnswer(INVALID_ARGUMENT)),
+          StreamModel.deployBuild(4, false, createAnswer(new Deployment(3, 4, true))));
+    }
+
+    @Test
+    void findsAMigrationThatMissedAnInstance() {
+      deployBuild(3, false, new Deployment(2, 3, true));
+      operations.add(StreamModel.migrateInstance(KEY, createAnswer(DONE)));
+      assertOnlyFirst(
+          StreamModel.deployBuild(4, false, createAnswer(new Deployment(3, 4, true))),
+          StreamModel.deployBuild(4, false, createAnswer(INVALID_ARGUMENT)));
     }
 
     @Test
     void findsARepeatedRollbackThatReturnsToTheLaterBuild() {
-      recordConversionAndRollback(false);
+      recordConversionAndRollback();
       assertOnlyFirst(
-          StreamModel.rollBackDeploy(false, createAnswer(new Deployment(3, 2, false))),
-          StreamModel.rollBackDeploy(false, createAnswer(new Deployment(4, 3, true))));
+          StreamModel.rollBackDeploy(createAnswer(new Deployment(3, 2, false))),
+          StreamModel.rollBackDeploy(createAnswer(new Deployment(4, 3, true))));
     }
 
     @Test
-    void findsASecondConversionOfAStateThatWasIdleDuringAForcedRollback() {
+    void findsASecondConversionAfterARollback() {
       deployBuild(3, false, new Deployment(2, 3, true));
       operations.add(createRead(List.of(FIRST, UPGRADE)));
-      rollBackToBuild2(true);
+      rollBackToBuild2();
       deployBuild(3, false, new Deployment(4, 3, true));
       assertOnlyFirstIsRead(List.of(FIRST, UPGRADE), List.of(FIRST, UPGRADE, UPGRADE));
     }
@@ -180,10 +191,10 @@ class AdministrationCheckTest {
       sendMessage(2);
     }
 
-    private void recordConversionAndRollback(boolean isForced) {
+    private void recordConversionAndRollback() {
       deployBuild(3, false, new Deployment(2, 3, true));
       operations.add(createRead(List.of(FIRST, UPGRADE)));
-      rollBackToBuild2(isForced);
+      rollBackToBuild2();
       sendMessage(2);
     }
 
@@ -191,9 +202,8 @@ class AdministrationCheckTest {
       operations.add(StreamModel.deployBuild(build, resetsState, createAnswer(result)));
     }
 
-    private void rollBackToBuild2(boolean isForced) {
-      operations.add(
-          StreamModel.rollBackDeploy(isForced, createAnswer(new Deployment(3, 2, true))));
+    private void rollBackToBuild2() {
+      operations.add(StreamModel.rollBackDeploy(createAnswer(new Deployment(3, 2, true))));
     }
 
     private void sendMessage(int messageId) {

@@ -116,7 +116,30 @@ final class CutCatalog {
       versions.add(
           version.number() < firstNewNumber ? skipToNumber(version, firstNewNumber) : version);
     }
+    if (!earlier.isEmpty() && mayLackConversion(versions, earlier.size() - 1)) {
+      throw createInterruption(stream, "stopped converting a layout");
+    }
     return versions;
+  }
+
+  /**
+   * Returns whether the cut may have an instance that waits for a conversion which the last version
+   * lacks. Its deploy has checked only the instances of its own time.
+   *
+   * @param firstIndex of the versions that may have been current at the cut
+   */
+  private static boolean mayLackConversion(List<Version> versions, int firstIndex) {
+    Version last = versions.getLast();
+    List<Version> candidates = versions.subList(firstIndex, versions.size() - 1);
+    return !last.isLayoutInferred()
+        && versions.stream()
+            .filter(version -> !version.isExpired())
+            .map(Version::layout)
+            .filter(layout -> layout < last.layout() && !last.acceptsLayout(layout))
+            .anyMatch(
+                layout ->
+                    candidates.stream()
+                        .anyMatch(it -> it.isLayoutInferred() || it.acceptsLayout(layout)));
   }
 
   /** Instances need the last version of their layout, and the binary that converts to it. */
@@ -124,21 +147,12 @@ final class CutCatalog {
     return !other.isExpired()
         && other.number() > expired.number()
         && other.layout() == expired.layout()
-        && (!expired.startsLayout() || other.sha256().equals(expired.sha256()));
+        && (!expired.startsInferredLayout() || other.sha256().equals(expired.sha256()));
   }
 
   /** Returns the part of a run of expired versions that starts at {@code number}. */
   private static Version skipToNumber(Version run, int number) {
-    return new Version(
-            number,
-            run.sha256(),
-            run.sizeBytes(),
-            run.deployedAtMillis(),
-            run.layout(),
-            run.executionLevel(),
-            0,
-            0,
-            false)
+    return run.copyAs(number, run.deployedAtMillis(), 0)
         .withExpiredCount(run.getLastNumber() - number + 1);
   }
 

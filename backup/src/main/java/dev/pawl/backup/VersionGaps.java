@@ -16,19 +16,10 @@ final class VersionGaps {
       return module;
     }
     Version copy =
-        new Version(
+        current.copyAs(
             Math.incrementExact(highestUsedNumber),
-            current.sha256(),
-            current.sizeBytes(),
             current.deployedAtMillis(),
-            current.layout(),
-            current.executionLevel(),
-            current.imageBytes(),
-            current.restoredNumber(),
-            /* isForced= */ false,
-            current.configSha256(),
-            current.configBytes(),
-            /* expiredCount= */ 0);
+            current.restoredNumber());
     ModuleDefinition result =
         module.withVersions(Stream.concat(module.versions().stream(), Stream.of(copy)).toList());
     Rollout running = module.findRunningRollout();

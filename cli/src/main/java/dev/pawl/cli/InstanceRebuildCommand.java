@@ -7,6 +7,7 @@ import dev.pawl.client.RebuildSummary;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.server.rendering.Rows;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,6 +27,15 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
   @Option(names = "--dry-run", description = "Shows what would change, and replaces nothing.")
   private boolean isDryRun;
 
+  @Option(
+      names = "--config",
+      paramLabel = "recorded|current",
+      description =
+          "Runs each input with the configuration that it had, or with the current one. Required if they differ.")
+  private @Nullable String configName;
+
+  private RebuildConfig config = RebuildConfig.UNSPECIFIED;
+
   private final SequencedSet<ErrorCode> errorCodes = new LinkedHashSet<>();
 
   @Override
@@ -32,6 +43,9 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
     if (selectsAll == (key != null)) {
       throw createUsageError("Specify either KEY or --all");
     }
+    config =
+        RebuildConfig.parse(configName)
+            .orElseThrow(() -> createUsageError("--config must be recorded or current"));
   }
 
   @Override
@@ -42,7 +56,8 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
     } else {
       printer.printRecord(
           Rows.describeRebuilt(
-              admin.rebuildInstance(name.tenant(), name.stream(), name.module(), key, isDryRun)));
+              admin.rebuildInstance(
+                  name.tenant(), name.stream(), name.module(), key, isDryRun, config)));
     }
   }
 
@@ -60,6 +75,7 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
           name.stream(),
           name.module(),
           isDryRun,
+          config,
           result -> {
             doneCount.incrementAndGet();
             reportResult(result, printer, progress);

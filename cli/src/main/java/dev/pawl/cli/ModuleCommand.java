@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
       ModuleCommand.ListAll.class,
       ModuleCommand.ListVersions.class,
       ModuleCommand.RollBack.class,
+      ModuleMigrateCommand.class,
       ModuleCommand.Remove.class
     })
 @SuppressWarnings("NullAway.Init")
@@ -71,19 +72,16 @@ final class ModuleCommand {
           .add("changed", deployment.isChanged());
     }
 
-    /** Says what stays behind, if a deploy or rollback has returned to an earlier layout. */
+    /** Says what stays behind, if a rollback has returned to an earlier layout. */
     String describeConvertedInstances(ModuleDefinition module) {
       List<ModuleDefinition.Version> versions = module.versions();
       ModuleDefinition.Version current = versions.getLast();
-      if (versions.size() == 1
-          || current.isForced()
-          || versions.get(versions.size() - 2).layout() <= current.layout()) {
+      if (versions.size() == 1 || versions.get(versions.size() - 2).layout() <= current.layout()) {
         return "";
       }
       return (" Instances that a later version has converted or created stay on that version. List them with"
-              + " 'pawl instance list %s --outdated'. To pass their state to this version unchanged, run"
-              + " 'pawl module rollback %s %d --force'.")
-          .formatted(name, name, current.number());
+              + " 'pawl instance list %s --outdated'. Rebuild them, or deploy a binary that accepts their layout.")
+          .formatted(name);
     }
   }
 
@@ -119,6 +117,15 @@ final class ModuleCommand {
 
     @Mixin private InputOptions inputOptions;
 
+    private String describeConversion(ModuleDefinition module) {
+      List<ModuleDefinition.Version> versions = module.versions();
+      int layout = versions.getLast().layout();
+      return versions.size() == 1 || versions.get(versions.size() - 2).layout() >= layout
+          ? ""
+          : " Each instance converts to layout %d when it is next used, or with 'pawl module migrate %s'."
+              .formatted(layout, name);
+    }
+
     @Override
     void run(PawlClient client, Printer printer) throws IOException {
       byte[] wasm = ModuleFiles.readBinary(file, warmUpFile, inputOptions);
@@ -138,7 +145,7 @@ final class ModuleCommand {
       Rollout rollout = module.findRunningRollout();
       String details =
           rollout == null
-              ? describeConvertedInstances(module)
+              ? describeConversion(module)
               : (" It runs on %d%% of the keys. Compare the versions with 'pawl module stats %s', and then run"
                       + " 'pawl module promote' or 'pawl module abort'.")
                   .formatted(rollout.percent(), name);
@@ -198,18 +205,10 @@ final class ModuleCommand {
         description = "By default, the one before the last deploy or change of configuration.")
     private int version;
 
-    @Option(
-        names = "--force",
-        description =
-            "Also returns the instances that have a later layout, with their state unchanged.")
-    private boolean isForced;
-
     @Override
     void run(PawlClient client, Printer printer) {
       Deployment deployment =
-          client
-              .getAdmin()
-              .restoreVersion(name.tenant(), name.stream(), name.module(), version, isForced);
+          client.getAdmin().restoreVersion(name.tenant(), name.stream(), name.module(), version);
       ModuleDefinition.Version current = deployment.module().getCurrentVersion();
       printDeployment(
           printer,

@@ -56,16 +56,11 @@ final class RolloutCommands {
       description =
           "Ends a rollout with a rollback to its previous version. A repeat changes nothing.")
   static final class Abort extends ModuleCommand.OneModule {
-    @Option(
-        names = "--force",
-        description =
-            "Also returns the instances that have the new version's layout, with their state unchanged.")
-    private boolean isForced;
 
     @Override
     void run(PawlClient client, Printer printer) {
       Deployment deployment =
-          client.getAdmin().abortRollout(name.tenant(), name.stream(), name.module(), isForced);
+          client.getAdmin().abortRollout(name.tenant(), name.stream(), name.module());
       var current = deployment.module().getCurrentVersion();
       printer.printOutcome(
           "%s Version %d restores version %d.%s"

@@ -190,7 +190,9 @@ class BackupRacesTest {
     run("tenant", "remove", "acme");
     backups.restoreBackup(access, id, null);
 
-    deploy("acme/gps/counter", COUNTER + " export function onUpgrade(p, c) {}");
+    deploy(
+        "acme/gps/counter",
+        COUNTER + " export const stateVersion = 2; export function onUpgrade(p, c) {}");
 
     assertThat(exportCatalog().streams().getFirst().modules().getFirst().findVersion(2)).isEmpty();
   }

@@ -236,7 +236,7 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  void rollbackListsConvertedInstancesUntilItIsForced() throws IOException {
+  void rollbackListsConvertedInstancesUntilADeployAcceptsThem() throws IOException {
     sendPayloads("truck", "a");
     sendPayloads("van", "b");
     deployCallbacks(storeCharacter('M'), "", storeCharacter('U'));
@@ -248,10 +248,27 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
         .containsExactly("truck");
     assertThat(getState("van")).isEqualTo("b");
 
-    run("module", "rollback", module, "--force").assertSuccess();
-    sendPayloads("truck", "c");
-    assertThat(getState("truck")).isEqualTo("Uc");
+    deployAppender('?').assertFailure("INVALID_ARGUMENT", "1 with layout 2", "--outdated");
+    deployCallbacks(storeCharacter('M'), "", storeCharacter('V'));
+    assertThat(getState("truck") + getState("van")).isEqualTo("UV");
     assertThat(getUsage("failed_upgrade_count")).isZero();
+  }
+
+  @Test
+  void binaryWithoutAConversionIsRefusedUntilTheInstancesAreMigrated() throws IOException {
+    sendCsv(0, 200).assertSuccess();
+    deployCallbacks("", "", storeCharacter('U') + "unreachable");
+    run("module", "migrate", module).assertFailure("CALLBACK_TRAPPED", "37 instances");
+    deployCallbacks("", "", storeCharacter('U'));
+    assertThat(getState("bus-3")).isEqualTo("U");
+    deployAppender('?').assertFailure("INVALID_ARGUMENT", "36 with layout 1");
+
+    JsonNode result = run("module", "migrate", module, "--json").assertSuccess().parseRecord();
+
+    assertThat(result.get("converted_count").asLong()).isEqualTo(36);
+    deployAppender('?').assertSuccess();
+    sendPayloads("bus-4", "c");
+    assertThat(getState("bus-4")).isEqualTo("Uc");
   }
 
   @Test
@@ -378,6 +395,7 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
           (call $state_write (i32.const 0) (i32.const 0) (i32.const 1)))
         (func (export "on_message") %s)
         (func (export "on_timer") (param i32) %s)
+        (func (export "state_version") (result i32) (i32.const 2))
         (func (export "on_upgrade") (param i32) %s))
       """
             .formatted(onMessage, onTimer, onUpgrade);

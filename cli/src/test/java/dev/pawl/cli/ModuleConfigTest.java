@@ -24,6 +24,7 @@ class ModuleConfigTest extends ClientCommandsTestBase {
         (func (export "_initialize")
           (call $config_read (i32.const 0) (i32.const 0) (call $config_size))
           (if (i32.eq (i32.load8_u (i32.const 0)) (i32.const 33)) (then unreachable)))
+        (func (export "state_version") (result i32) (i32.const 2))
         (func (export "on_upgrade") (param i32) unreachable)
         (func (export "on_message") (local $offset i32)
           (local.set $offset (call $state_size))
@@ -129,12 +130,13 @@ class ModuleConfigTest extends ClientCommandsTestBase {
     sendPayloads("truck", "x");
     setConfig("é").assertSuccess();
     sendPayloads("truck", "y");
-    String upgrade = "export function onUpgrade(version, { state }) { state.text += version; }";
+    String upgrade =
+        "export const stateVersion = 2; export function onUpgrade(version, { state }) { state.text += version; }";
     run("module", "deploy", module, writeFile("rule.js", script + upgrade).toString())
         .assertSuccess();
     sendPayloads("truck", "z");
 
-    assertThat(getState("truck")).startsWith("{\"text\":\"xyé3zé\"");
+    assertThat(getState("truck")).startsWith("{\"text\":\"xyé1zé\"");
     JsonNode replay = run("instance", "replay", module, "truck", "--json").parseRecord();
     assertThat(decodeField(replay, "replayed_state_base64")).isEqualTo(getState("truck"));
   }

@@ -68,7 +68,7 @@ class RolloutCommandsTest extends ClientCommandsTestBase {
       for (CatalogRequest<?> request :
           List.of(
               new PromoteRollout(tenant, "gps", "appender", 100, 2),
-              new AbortRollout(tenant, "gps", "appender", false, 2))) {
+              new AbortRollout(tenant, "gps", "appender", 2))) {
         assertThatThrownBy(() -> PawlClient.await(client.call(Frames.CATALOG_GROUP, request)))
             .hasMessageContaining("version 4 of module appender started after this request");
       }

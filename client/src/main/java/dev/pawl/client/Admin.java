@@ -48,8 +48,10 @@ import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.MigrationCounts;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
@@ -305,11 +307,9 @@ public final class Admin {
   }
 
   /** See {@link AbortRollout}. */
-  public Deployment abortRollout(String tenant, String stream, String module, boolean isForced) {
+  public Deployment abortRollout(String tenant, String stream, String module) {
     return changeCatalog(
-        () ->
-            new AbortRollout(
-                tenant, stream, module, isForced, findRolloutVersion(tenant, stream, module)));
+        () -> new AbortRollout(tenant, stream, module, findRolloutVersion(tenant, stream, module)));
   }
 
   /** Returns 0 if there is none, which the catalog refuses. */
@@ -338,18 +338,18 @@ public final class Admin {
     return callCatalog(new GetModuleConfig(tenant, stream, module));
   }
 
-  /** Like {@link #restoreVersion}, without force. */
+  /** Like {@link #restoreVersion}, for a caller that does not need to know whether it acted. */
   public ModuleDefinition rollBackModule(String tenant, String stream, String module, int version) {
-    return restoreVersion(tenant, stream, module, version, /* isForced= */ false).module();
+    return restoreVersion(tenant, stream, module, version).module();
   }
 
   /** See {@link RollBackModule}. */
-  public Deployment restoreVersion(
-      String tenant, String stream, String module, int version, boolean isForced) {
+  public Deployment restoreVersion(String tenant, String stream, String module, int version) {
     return changeCatalog(
         () -> {
           int currentVersion = getModule(tenant, stream, module).getCurrentVersion().number();
-          return new RollBackModule(tenant, stream, module, version, isForced, currentVersion);
+          return new RollBackModule(
+              tenant, stream, module, version, /* isForced= */ false, currentVersion);
         });
   }
 
@@ -626,6 +626,14 @@ public final class Admin {
     KeyErasure.eraseKey(client, new PartitionRequest.EraseKey(findStreamId(tenant, stream), key));
   }
 
+  /**
+   * Converts every instance of a module that does not have the layout that its key runs. A binary
+   * that does not convert the old layouts can then be deployed.
+   */
+  public MigrationCounts migrateInstances(String tenant, String stream, String module) {
+    return listings.migrateInstances(findModuleId(tenant, stream, module), module);
+  }
+
   /** Evicts every instance of a module, and returns their count. It converts none. */
   public long evictInstances(String tenant, String stream, String module) {
     return listings.evictInstances(findModuleId(tenant, stream, module), module);
@@ -651,11 +659,22 @@ public final class Admin {
    */
   public Rebuilt rebuildInstance(
       String tenant, String stream, String module, String key, boolean isDryRun) {
+    return rebuildInstance(tenant, stream, module, key, isDryRun, RebuildConfig.UNSPECIFIED);
+  }
+
+  /** Like the other {@code rebuildInstance}, for a history that spans several configurations. */
+  public Rebuilt rebuildInstance(
+      String tenant,
+      String stream,
+      String module,
+      String key,
+      boolean isDryRun,
+      RebuildConfig config) {
     ModuleId target = findModuleId(tenant, stream, module);
     return listings.rebuildInstance(
         getPartition(target.streamId(), key),
         new RebuildInstances(
-            target.streamId(), module, key, isDryRun, Bytes.EMPTY, target.moduleId()));
+            target.streamId(), module, key, isDryRun, Bytes.EMPTY, target.moduleId(), config));
   }
 
   /**
@@ -668,8 +687,19 @@ public final class Admin {
       String module,
       boolean isDryRun,
       Consumer<RebuildResult> action) {
+    return rebuildInstances(tenant, stream, module, isDryRun, RebuildConfig.UNSPECIFIED, action);
+  }
+
+  /** Like the other {@code rebuildInstances}, for histories that span several configurations. */
+  public RebuildSummary rebuildInstances(
+      String tenant,
+      String stream,
+      String module,
+      boolean isDryRun,
+      RebuildConfig config,
+      Consumer<RebuildResult> action) {
     return listings.rebuildInstances(
-        findModuleId(tenant, stream, module), module, isDryRun, action);
+        findModuleId(tenant, stream, module), module, isDryRun, config, action);
   }
 
   /** Passes every dead letter of a stream to {@code action}, ordered by partition and sequence. */
@@ -820,12 +850,11 @@ public final class Admin {
   private static long hashArguments(CatalogRequest<?> request) {
     CatalogRequest<?> arguments = request;
     if (request instanceof RollBackModule it) {
-      arguments =
-          new RollBackModule(it.tenant(), it.stream(), it.module(), it.version(), it.isForced());
+      arguments = new RollBackModule(it.tenant(), it.stream(), it.module(), it.version());
     } else if (request instanceof PromoteRollout it) {
       arguments = new PromoteRollout(it.tenant(), it.stream(), it.module(), it.percent(), 0);
     } else if (request instanceof AbortRollout it) {
-      arguments = new AbortRollout(it.tenant(), it.stream(), it.module(), it.isForced(), 0);
+      arguments = new AbortRollout(it.tenant(), it.stream(), it.module(), 0);
     } else if (request instanceof CreateToken it) {
       arguments = new CreateToken(it.tenant(), it.role(), "", it.lifetimeMillis());
     }

@@ -13,8 +13,12 @@ import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.MigrateInstances;
+import dev.pawl.protocol.PartitionRequest.MigrationCounts;
+import dev.pawl.protocol.PartitionRequest.MigrationPage;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
@@ -75,10 +79,21 @@ final class Listings {
     return count.sum();
   }
 
+  MigrationCounts migrateInstances(ModuleId target, String module) {
+    AtomicReference<MigrationCounts> counts = new AtomicReference<>(MigrationCounts.ZERO);
+    forEachPage(
+        token -> new MigrateInstances(target.streamId(), module, token, target.moduleId()),
+        MigrationPage::nextPageToken,
+        "the migration stopped, and may have converted some instances",
+        page -> counts.accumulateAndGet(page.counts(), MigrationCounts::add));
+    return requireNonNull(counts.get());
+  }
+
   Rebuilt rebuildInstance(int partition, RebuildInstances request) {
     RebuildPage page = new RebuildPage(List.of(), Bytes.EMPTY);
     while (page.results().isEmpty()) {
       page = PawlClient.await(client.call(partition, request.withPageToken(page.nextPageToken())));
+      requireConfigSupport(request.config(), page);
     }
     if (page.results().get(0) instanceof NotRebuilt refusal) {
       throw refusal.failure().toException();
@@ -87,14 +102,18 @@ final class Listings {
   }
 
   RebuildSummary rebuildInstances(
-      ModuleId target, String module, boolean isDryRun, Consumer<RebuildResult> action) {
+      ModuleId target,
+      String module,
+      boolean isDryRun,
+      RebuildConfig config,
+      Consumer<RebuildResult> action) {
     AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
 
     forEachPage(
         new RebuildInstances(
-                target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId())
+                target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId(), config)
             ::withPageToken,
-        RebuildPage::nextPageToken,
+        page -> requireConfigSupport(config, page).nextPageToken(),
         isDryRun ? null : "the rebuild stopped, and may have replaced some instances",
         page -> {
           for (RebuildResult result : page.results()) {
@@ -104,6 +123,14 @@ final class Listings {
         });
 
     return requireNonNull(summary.get());
+  }
+
+  /** A partition's first page has no effect, so a node that ignores the choice rebuilds nothing. */
+  private static RebuildPage requireConfigSupport(RebuildConfig config, RebuildPage page) {
+    if (config == RebuildConfig.RECORDED && page.config() != config) {
+      throw RebuildConfig.createUnsupportedError();
+    }
+    return page;
   }
 
   /**

@@ -1,17 +1,26 @@
 package dev.pawl.engine;
 
+import dev.pawl.control.catalog.InferredLayouts;
+import dev.pawl.control.catalog.LayoutRules;
 import dev.pawl.control.catalog.VersionRetention;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
+import dev.pawl.protocol.PartitionRequest.MigrateInstances;
+import dev.pawl.protocol.PartitionRequest.MigrationCounts;
+import dev.pawl.protocol.PartitionRequest.MigrationPage;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
 import dev.pawl.protocol.PartitionRequest.VersionsInUse;
 import dev.pawl.protocol.Rollout;
+import dev.pawl.sandbox.StateVersions;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,6 +30,7 @@ final class ModuleFixture {
 
   private final PartitionFixture partition;
   private ModuleDefinition module = new ModuleDefinition(MODULE_ID, "m", List.of());
+  private int lostNumber;
 
   ModuleFixture(PartitionFixture partition) {
     this.partition = partition;
@@ -30,66 +40,154 @@ final class ModuleFixture {
     return module;
   }
 
+  /** Deploys as release 0.2.0 does. */
   void deployBinary(String script, boolean exportsUpgrade) {
-    deployCode(script, exportsUpgrade, CodeId.NO_CONFIG);
+    var code = new VersionRules.Code(script, 0, 0, 0, exportsUpgrade);
+    addVersion(InferredLayouts.createDeploy(module.versions(), getNextNumber(), code, 0));
   }
 
-  void deployCode(String script, boolean exportsUpgrade, String config) {
+  /** Deploys a binary that declares {@code declared}, or else nothing. Throws if it is refused. */
+  void deployDeclared(String script, boolean exportsUpgrade, StateVersions declared) {
+    String config =
+        module.versions().isEmpty() ? CodeId.NO_CONFIG : module.getCurrentVersion().configSha256();
     var code =
-        new VersionRules.Code(new CodeId(script, 0, config), 0, config.length(), 0, exportsUpgrade);
-    addVersion(VersionRules.createDeploy(module.versions(), getNextNumber(), code, 0));
+        new VersionRules.Code(
+            new CodeId(script, 0, config), 0, config.length(), 0, exportsUpgrade, declared);
+    addCheckedVersion(VersionRules.createDeploy(module.versions(), getNextNumber(), code, 0));
+  }
+
+  /** Changes the configuration as this release does. Throws if that is refused. */
+  void setConfig(String config) {
+    Version version = createConfigChange(config);
+    if (version.isLayoutInferred()) {
+      addCheckedVersion(version);
+    } else {
+      addVersion(version);
+    }
+  }
+
+  private Version createConfigChange(String config) {
+    Version current = module.getCurrentVersion();
+    var code =
+        new VersionRules.Code(
+            new CodeId(current.sha256(), 0, config), 0, config.length(), 0, false, null);
+    return VersionRules.createConfigChange(current, getNextNumber(), code, 0);
+  }
+
+  MigrationCounts migrateInstances() {
+    MigrationCounts counts = MigrationCounts.ZERO;
+    byte[] pageToken = Bytes.EMPTY;
+    do {
+      MigrationPage page = partition.call(new MigrateInstances(1, "m", pageToken, MODULE_ID));
+      counts = counts.add(page.counts());
+      pageToken = page.nextPageToken();
+    } while (pageToken.length > 0);
+    return counts;
   }
 
   /** Adds {@code count} versions that differ only in their configuration. */
   void changeConfig(int count) {
     for (int index = 0; index < count; index++) {
-      deployCode(module.getCurrentVersion().sha256(), false, "config-" + getNextNumber());
+      addVersion(createConfigChange("config-" + getNextNumber()));
     }
   }
 
-  /** Returns whether the rollback has added a version. */
+  /** Returns whether the rollback has added a version. Only release 0.2.0 forces one. */
   boolean restoreVersion(int number, boolean isForced) {
-    var version = VersionRules.createRollback(module, getNextNumber(), number, isForced, 0);
-    version.ifPresent(this::addVersion);
-    return version.isPresent();
+    Version version = VersionRules.createRollback(module, getNextNumber(), number, 0).orElse(null);
+    Version current = module.getCurrentVersion();
+    if (isForced && (version != null || !current.isForced())) {
+      Version target = version == null ? current : version;
+      version =
+          new Version(
+              getNextNumber(),
+              target.sha256(),
+              0,
+              0,
+              target.layout(),
+              0,
+              0,
+              number,
+              /* isForced= */ true,
+              target.configSha256(),
+              target.configBytes(),
+              0,
+              Version.INFERRED,
+              /* declaresLayout= */ false);
+    }
+    if (version != null) {
+      addVersion(version);
+    }
+    return version != null;
   }
 
   void setRollout(Rollout rollout) {
     setDefinition(module.withRollout(rollout));
   }
 
-  /** Does the work of a collector that is short of space, and returns the first kept version. */
-  int collectVersions() {
+  /** Does the work of a collector that is short of space. */
+  void collectVersions() {
     int firstKept = VersionRetention.getFirstKept(module, 0, true);
     VersionsInUse page = new VersionsInUse(List.of(), Bytes.EMPTY);
     do {
       page =
           partition.call(
               new RetireVersions(
-                  1, MODULE_ID, getNextNumber() - 1, firstKept, page.nextPageToken()));
+                  1,
+                  MODULE_ID,
+                  module.getCurrentVersion().number(),
+                  firstKept,
+                  page.nextPageToken()));
     } while (page.nextPageToken().length > 0);
     setDefinition(
         module.withVersions(VersionRetention.dropUnused(module, firstKept, page.numbers())));
-    return firstKept;
   }
 
   RebuildResult rebuildInstance(String key) {
+    return rebuildInstance(key, RebuildConfig.CURRENT);
+  }
+
+  RebuildResult rebuildInstance(String key, RebuildConfig config) {
     RebuildPage page = new RebuildPage(List.of(), Bytes.EMPTY);
     while (page.results().isEmpty()) {
       page =
           partition.call(
-              new RebuildInstances(1, "m", key, false).withPageToken(page.nextPageToken()));
+              new RebuildInstances(1, "m", key, false)
+                  .withConfig(config)
+                  .withPageToken(page.nextPageToken()));
     }
     return page.results().getFirst();
   }
 
   private int getNextNumber() {
-    return module.versions().isEmpty() ? 1 : module.getCurrentVersion().number() + 1;
+    return module.versions().isEmpty()
+        ? 1
+        : Math.max(lostNumber, module.getCurrentVersion().number()) + 1;
+  }
+
+  private void addCheckedVersion(Version version) {
+    ModuleDefinition next = appendVersion(version);
+    if (LayoutRules.needsCounts(next)) {
+      var request = new GetModuleUsage(List.of(new ModuleId(1, MODULE_ID)));
+      LayoutRules.requireAccepted(
+          next, partition.call(request).modules().getFirst().versions(), "t1/s/m");
+    }
+    setDefinition(next);
   }
 
   private void addVersion(Version version) {
+    setDefinition(appendVersion(version));
+  }
+
+  private ModuleDefinition appendVersion(Version version) {
     List<Version> versions = Stream.concat(module.versions().stream(), Stream.of(version)).toList();
-    setDefinition(module.withVersions(VersionRules.expireConfigs(versions)));
+    return module.withVersions(VersionRules.expireConfigs(versions));
+  }
+
+  /** Undoes the last change, as an accepted loss does. The next version has a higher number. */
+  void loseCurrentVersion() {
+    lostNumber = module.getCurrentVersion().number();
+    setDefinition(module.withVersions(module.versions().subList(0, module.versions().size() - 1)));
   }
 
   private void setDefinition(ModuleDefinition definition) {

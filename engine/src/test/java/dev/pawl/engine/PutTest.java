@@ -14,6 +14,7 @@ import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
@@ -118,7 +119,8 @@ class PutTest {
                     1, "m", createPut(null, "k", "b").instances(), null, oldId, 1, null),
                 new ChangeInstance(1, "m", "k", Change.DELETE, null, oldId),
                 new EvictInstances(1, "m", Bytes.EMPTY, oldId),
-                new RebuildInstances(1, "m", null, false, Bytes.EMPTY, oldId)))
+                new RebuildInstances(
+                    1, "m", null, false, Bytes.EMPTY, oldId, RebuildConfig.CURRENT)))
         .map(fixture::getError)
         .containsOnly(ErrorCode.GENERATION_MISMATCH);
     assertThat(fixture.getInstance("k")).usingRecursiveComparison().isEqualTo(expected);

@@ -15,7 +15,9 @@ import java.util.List;
 /**
  * Guests that interpret their input as commands separated by semicolons, such as {@code size 8;
  * write 0 abc; emit x}. A module's hash is the script of its {@code on_upgrade}, and a timer emits
- * its id. In a message, {@code $version} stands for that script, so that versions can differ.
+ * its id. In a message, {@code $version} stands for that script, so that versions can differ. In
+ * that script, {@code $config} is the configuration, and the command {@code $trap} traps only in an
+ * upgrade.
  */
 final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvider {
   /** The upgrade script of a module that does not export {@code on_timer}. */
@@ -42,7 +44,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
 
   @Override
   public GuestModule findModule(CodeId code) {
-    return new Module(code.sha256());
+    return new Module(code.sha256().replace("$config", code.configSha256()));
   }
 
   @Override
@@ -88,9 +90,14 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
     String script =
         switch (callback) {
           case MESSAGE ->
-              new String(input, UTF_8).replace("$version", ((Module) module).upgradeScript());
+              new String(input, UTF_8)
+                  .replace("$version", ((Module) module).upgradeScript().replace("$trap", "log"));
           case TIMER -> getTimerScript(argument);
-          case UPGRADE -> ((Module) module).upgradeScript().replace("$previous", "v" + argument);
+          case UPGRADE ->
+              ((Module) module)
+                  .upgradeScript()
+                  .replace("$previous", "v" + argument)
+                  .replace("$trap", "trap");
         };
     requiredFuel = 100;
     try {

@@ -3,35 +3,31 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.engine.VersionModel.Binary;
-import dev.pawl.engine.VersionModel.State;
-import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.PartitionRequest;
-import dev.pawl.protocol.PartitionRequest.GetInstance;
-import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
-import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
-import dev.pawl.protocol.PartitionRequest.ModuleId;
+import dev.pawl.protocol.PartitionRequest.MigrationCounts;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
+import dev.pawl.sandbox.StateVersions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs random operations against a {@link VersionModel}. Every callback appends its binary and its
- * argument to the state, so a repeated, missing or misdirected one makes the states differ.
+ * Runs random operations on states that embed their layout: every callback appends its binary, its
+ * argument and its configuration. No callback may see a foreign layout, a conversion must be one of
+ * the binary and configuration that its key runs, and a deploy must be refused exactly if it would
+ * leave an instance behind. Half of the runs start with versions of release 0.2.0.
  */
 class VersionPropertyTest {
   private static final int SEED_COUNT = Integer.getInteger("pawl.versionSeedCount", 40);
@@ -41,7 +37,7 @@ class VersionPropertyTest {
   private final Map<String, Integer> countsByOutcome = new TreeMap<>();
 
   @Test
-  void statesMatchAModelThatForgetsNothing() {
+  void noCallbackSeesAForeignLayoutOrConvertsWithAnOldConfiguration() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
         new Scenario(seed).runSteps();
@@ -51,36 +47,40 @@ class VersionPropertyTest {
     }
     assertThat(countsByOutcome)
         .containsKeys(
-            "dropped binary deployed",
+            "deployed",
             "deploy refused",
+            "converted",
+            "converted by an inferred version",
+            "left behind",
+            "migrated",
             "put",
             "put refused",
             "rebuilt",
-            "rebuild refused",
-            "replayed",
-            "resubmitted");
+            "replayed");
   }
 
-  /** An instance of the model, with the inputs that it has applied since {@code start}. */
-  private static final class ExpectedInstance {
-    final State start;
-    final List<String> inputs = new ArrayList<>();
-    State state;
+  /** One that {@code isInferred} has followed the manual of release 0.2.0. */
+  private record Binary(
+      int id, int layout, int oldestLayout, boolean isDeclared, boolean traps, boolean isInferred) {
+    String getScript() {
+      return "append ,%d/$previous/$config%s".formatted(id, traps ? "; $trap no" : "");
+    }
 
-    ExpectedInstance(State start) {
-      this.start = start;
-      state = start;
+    boolean acceptsLayout(int stateLayout) {
+      return oldestLayout <= stateLayout && stateLayout <= layout;
     }
   }
+
+  /** What one callback has appended. {@code argument} is null unless it is a conversion. */
+  private record Entry(Binary binary, Integer argument, String config) {}
 
   private final class Scenario {
     private final PartitionFixture fixture = new PartitionFixture(1 << 20);
     private final ModuleFixture module = new ModuleFixture(fixture);
-    private final VersionModel model = new VersionModel();
-    private final Map<String, ExpectedInstance> instancesByKey = new TreeMap<>();
-    private final Map<String, Instance> lastReadsByKey = new HashMap<>();
+    private final List<Binary> binaries = new ArrayList<>();
+    private final Map<Integer, Binary> binariesByVersion = new HashMap<>();
+    private final Map<String, List<Entry>> entriesByKey = new TreeMap<>();
     private final Random random;
-    private int stepIndex;
 
     Scenario(int seed) {
       random = new Random(seed);
@@ -90,19 +90,27 @@ class VersionPropertyTest {
     }
 
     void runSteps() {
-      deployBinary(createBinary());
-      for (stepIndex = 1; stepIndex <= STEP_COUNT; stepIndex++) {
+      if (random.nextBoolean()) {
+        runEarlierRelease();
+      } else {
+        deployBinary(addBinary(1, 1, false, false, false));
+      }
+      for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
         // The last keys stay idle for many versions.
         String key = "key-" + random.nextInt(1 + random.nextInt(KEY_COUNT));
         switch (random.nextInt(20)) {
           case 0, 1, 2, 3, 4, 5 -> changeModule();
           case 6, 7, 8, 9, 10 -> sendMessage(key);
-          case 11, 12 -> checkInstance(key);
+          case 11, 12 -> readInstance(key);
           case 13, 14 -> putState(key);
           case 15 -> rebuildInstance(key);
           case 16 -> replayInstance(key);
-          case 17 -> resubmitDeadLetter();
-          case 18 -> collectVersions();
+          case 17 -> migrateInstances();
+          case 18 -> {
+            if (module.getDefinition().findRunningRollout() == null) {
+              module.collectVersions();
+            }
+          }
           default -> {
             if (random.nextBoolean()) {
               fixture.flush();
@@ -111,20 +119,63 @@ class VersionPropertyTest {
           }
         }
       }
-      instancesByKey.keySet().forEach(this::checkInstance);
+      List.copyOf(entriesByKey.keySet()).forEach(this::readInstance);
+    }
+
+    private void runEarlierRelease() {
+      for (int number = 1; number <= 6; number++) {
+        boolean startsLayout = number == 1 || random.nextBoolean();
+        int layout = startsLayout ? number : getCurrentBinary().layout();
+        Binary binary = addBinary(layout, layout, false, false, true);
+        module.deployBinary(binary.getScript(), startsLayout);
+        binariesByVersion.put(number, binary);
+        sendMessage("key-" + (KEY_COUNT - number));
+      }
     }
 
     private void countOutcome(String outcome) {
       countsByOutcome.merge(outcome, 1, Integer::sum);
     }
 
+    private int getCurrentNumber() {
+      return module.getDefinition().getCurrentVersion().number();
+    }
+
+    private Binary getCurrentBinary() {
+      return binariesByVersion.get(getCurrentNumber());
+    }
+
+    private Version getTargetVersion(String key) {
+      return module.getDefinition().getVersion(module.getDefinition().getTargetVersion(key));
+    }
+
+    private Binary getTargetBinary(String key) {
+      return binariesByVersion.get(getTargetVersion(key).number());
+    }
+
+    private int getLayout(String key) {
+      return entriesByKey.get(key).getLast().binary().layout();
+    }
+
+    private Binary addBinary(
+        int layout, int oldestLayout, boolean isDeclared, boolean traps, boolean isInferred) {
+      binaries.add(
+          new Binary(binaries.size(), layout, oldestLayout, isDeclared, traps, isInferred));
+      return binaries.getLast();
+    }
+
     private Binary createBinary() {
-      String command = List.of("trap", "log", "append").get(Math.min(2, random.nextInt(7)));
-      return new Binary(command + " ,b" + stepIndex + "$previous", random.nextInt(3) == 0);
+      int current = getCurrentBinary().layout();
+      if (random.nextInt(3) == 0) {
+        return addBinary(current, current, false, false, false);
+      }
+      int layout = Math.max(2, current + random.nextInt(3));
+      int oldestLayout = random.nextBoolean() ? 1 : layout - 1;
+      return addBinary(layout, oldestLayout, true, random.nextInt(5) == 0, false);
     }
 
     private void changeModule() {
-      int current = model.getCurrentNumber();
+      int current = getCurrentNumber();
       Rollout rollout = module.getDefinition().findRunningRollout();
       if (rollout != null) {
         if (random.nextInt(3) == 0) {
@@ -137,189 +188,181 @@ class VersionPropertyTest {
       }
       switch (random.nextInt(7)) {
         case 0 -> restoreVersion(random.nextInt(Math.max(1, current - 7), current + 1));
-        case 1 -> deployBinary(model.getBinary(random.nextInt(1, current + 1)));
-        case 2, 3 -> {
-          for (int count = random.nextInt(1, 6); count > 0; count--) {
-            module.changeConfig(1);
-            model.addVersion(model.getBinary(current), false);
+        case 1 -> {
+          Binary earlier = binariesByVersion.get(random.nextInt(1, current + 1));
+          if (!earlier.isInferred() && !earlier.equals(getCurrentBinary())) {
+            deployBinary(earlier);
           }
         }
+        case 2, 3 -> changeConfig();
         case 4 -> {
-          deployBinary(createBinary());
-          module.setRollout(new Rollout(current + 1, current, 35, Rollout.State.RUNNING, null));
+          int previousLayout = getCurrentBinary().layout();
+          Binary binary = createBinary();
+          if (deployBinary(binary) && binary.acceptsLayout(previousLayout)) {
+            module.setRollout(new Rollout(current + 1, current, 35, Rollout.State.RUNNING, null));
+          }
         }
         default -> deployBinary(createBinary());
       }
     }
 
-    private void deployBinary(Binary binary) {
-      int current = model.getCurrentNumber();
-      boolean wasDropped =
-          IntStream.rangeClosed(1, current).mapToObj(model::getBinary).anyMatch(binary::equals)
-              && module.getDefinition().versions().stream()
-                  .noneMatch(version -> version.listBinaryHashes().contains(binary.script()));
+    private boolean deployBinary(Binary binary) {
+      boolean isAcceptable =
+          entriesByKey.keySet().stream().allMatch(key -> binary.acceptsLayout(getLayout(key)))
+              && (binary.isDeclared()
+                  || binariesByVersion.isEmpty()
+                  || binary.layout() == getCurrentBinary().layout());
+      var declared = new StateVersions(binary.layout(), binary.oldestLayout());
       try {
-        module.deployBinary(binary.script(), binary.exportsUpgrade());
-        model.addVersion(binary, false);
-        countOutcome(wasDropped ? "dropped binary deployed" : "deployed");
+        module.deployDeclared(
+            binary.getScript(), binary.isDeclared(), binary.isDeclared() ? declared : null);
       } catch (PawlException e) {
-        assertThat(wasDropped).as("%s", e).isTrue();
-        assertThat(IntStream.rangeClosed(current - 7, current).map(model::getLayout))
-            .doesNotContain(model.computeLineage(binary).last());
+        assertThat(isAcceptable).as("%s", e).isFalse();
         countOutcome("deploy refused");
+        return false;
+      }
+      assertThat(isAcceptable).as("whether %s takes every instance", binary).isTrue();
+      binariesByVersion.put(getCurrentNumber(), binary);
+      countOutcome("deployed");
+      return true;
+    }
+
+    private void changeConfig() {
+      Binary binary = getCurrentBinary();
+      try {
+        module.setConfig("config-" + getCurrentNumber());
+        binariesByVersion.put(getCurrentNumber(), binary);
+      } catch (PawlException e) {
+        assertThat(binary.isInferred()).as("%s", e).isTrue();
+        assertThat(entriesByKey.keySet()).anyMatch(key -> getLayout(key) < binary.layout());
       }
     }
 
     private void restoreVersion(int number) {
-      boolean isForced = random.nextInt(3) == 0;
-      if (module.restoreVersion(number, isForced)) {
-        model.addVersion(model.getBinary(number), isForced);
+      if (module.restoreVersion(number, false)) {
+        binariesByVersion.put(getCurrentNumber(), binariesByVersion.get(number));
       }
     }
 
-    private void collectVersions() {
-      if (module.getDefinition().findRunningRollout() == null) {
-        int firstKept = module.collectVersions();
-        for (ExpectedInstance instance : instancesByKey.values()) {
-          instance.state = model.convertState(instance.state, model.getCurrentNumber(), firstKept);
+    /** Parses a state, and checks that each callback understood what the one before it wrote. */
+    private List<Entry> parseState(byte[] state) {
+      String text = new String(state, UTF_8);
+      List<Entry> entries =
+          Arrays.stream(text.split(",", -1))
+              .skip(1)
+              .map(entry -> parseEntry(entry.split("/", -1)))
+              .toList();
+      for (int index = 1; index < entries.size(); index++) {
+        Entry entry = entries.get(index);
+        int stateLayout = entries.get(index - 1).binary().layout();
+        if (entry.argument() == null) {
+          assertThat(entry.binary().layout())
+              .as("layout of callback %d of %s", index, text)
+              .isEqualTo(stateLayout);
+        } else {
+          assertThat(entry.binary().layout())
+              .as("layout of conversion %d of %s", index, text)
+              .isGreaterThan(stateLayout);
+          if (!entry.binary().isInferred()) {
+            assertThat(entry.argument())
+                .isEqualTo(stateLayout)
+                .matches(entry.binary()::acceptsLayout);
+          }
         }
       }
+      return entries;
     }
 
-    private int getTargetNumber(String key) {
-      return module.getDefinition().getTargetVersion(key);
+    private Entry parseEntry(String[] fields) {
+      Integer argument = fields[1].startsWith("v") ? Integer.valueOf(fields[1].substring(1)) : null;
+      return new Entry(binaries.get(Integer.parseInt(fields[0])), argument, fields[2]);
     }
 
-    /** Converts the key's instance in the model, and returns the version that it then runs. */
-    private int convertInstance(String key) {
-      ExpectedInstance instance = instancesByKey.get(key);
-      if (instance == null) {
-        return getTargetNumber(key);
-      }
-      instance.state = model.convertState(instance.state, getTargetNumber(key));
-      return model.findLastVersion(instance.state.layout(), getTargetNumber(key));
-    }
-
-    private void checkInstance(String key) {
-      if (!instancesByKey.containsKey(key)) {
-        assertThat(fixture.getError(new GetInstance(1, "m", key))).isEqualTo(ErrorCode.NOT_FOUND);
+    private void readInstance(String key) {
+      if (!entriesByKey.containsKey(key)) {
         return;
       }
-      int expectedVersion = convertInstance(key);
-      Instance actual = fixture.getInstance(key);
-      assertThat(actual.state()).asString(UTF_8).isEqualTo(instancesByKey.get(key).state.text());
-      assertThat(actual.moduleVersion()).isEqualTo(expectedVersion);
-      lastReadsByKey.put(key, actual);
+      List<Entry> entries = parseState(fixture.getInstance(key).state());
+      List<Entry> earlier = entriesByKey.put(key, entries);
+      assertThat(entries.subList(0, earlier.size())).isEqualTo(earlier);
+      Binary target = getTargetBinary(key);
+      for (Entry entry : entries.subList(earlier.size(), entries.size())) {
+        if (entry.argument() != null && target.isInferred()) {
+          countOutcome("converted by an inferred version");
+        } else if (entry.argument() != null || entry.binary().layout() == target.layout()) {
+          assertThat(entry.config())
+              .as("configuration of %s", entry)
+              .isEqualTo(getTargetVersion(key).configSha256());
+          assertThat(entry.binary()).isEqualTo(target);
+          countOutcome(entry.argument() == null ? "ran" : "converted");
+        }
+      }
+      if (getLayout(key) != target.layout()) {
+        assertThat(target.traps() || !target.acceptsLayout(getLayout(key)))
+            .as("whether %s may leave layout %d", target, getLayout(key))
+            .isTrue();
+        countOutcome("left behind");
+      }
     }
 
     private void sendMessage(String key) {
-      assertThat(fixture.send(1, key, "$version#" + stepIndex)).isEqualTo("APPLIED");
-      applyInput(key, "#" + stepIndex);
+      int entryCount = entriesByKey.computeIfAbsent(key, _ -> List.of()).size();
+      assertThat(fixture.send(1, key, "$version")).isEqualTo("APPLIED");
+      readInstance(key);
+      assertThat(entriesByKey.get(key)).hasSizeGreaterThan(entryCount);
+      assertThat(entriesByKey.get(key).getLast().argument()).isNull();
     }
 
-    /** Returns false if the callback traps. */
-    private boolean applyInput(String key, String input) {
-      int version = convertInstance(key);
-      String suffix = model.getBinary(version).computeSuffix("$previous", input);
-      if (suffix != null && (!suffix.isEmpty() || instancesByKey.containsKey(key))) {
-        int layout = model.getLayout(version);
-        ExpectedInstance instance =
-            instancesByKey.computeIfAbsent(key, _ -> new ExpectedInstance(new State("", layout)));
-        instance.state = new State(instance.state.text() + suffix, layout);
-        instance.inputs.add(input);
+    private long countOutdated() {
+      return entriesByKey.keySet().stream()
+          .filter(key -> getLayout(key) != getTargetBinary(key).layout())
+          .count();
+    }
+
+    private void migrateInstances() {
+      long outdatedCount = countOutdated();
+      MigrationCounts counts = module.migrateInstances();
+      List.copyOf(entriesByKey.keySet()).forEach(this::readInstance);
+      assertThat(counts.convertedCount()).isEqualTo(outdatedCount - countOutdated());
+      if (module.getDefinition().findRunningRollout() == null) {
+        assertThat(counts.failedCount() + counts.leftBehindCount())
+            .isEqualTo(countOutdated())
+            .isEqualTo(fixture.getUsage().failedUpgradeCount());
       }
-      return suffix != null;
+      countOutcome(counts.convertedCount() > 0 ? "migrated" : "nothing migrated");
     }
 
-    private void resubmitDeadLetter() {
-      List<DeadLetter> letters =
-          fixture.listDeadLetters().stream()
-              .filter(letter -> letter.callback().equals("message"))
-              .toList();
-      if (!letters.isEmpty()) {
-        DeadLetter letter = letters.get(random.nextInt(letters.size()));
-        boolean isApplied = tryCall(new ResubmitDeadLetter(1, letter.sequence(), false));
-        String input = new String(letter.input(), UTF_8).replace("$version", "");
-        assertThat(isApplied).isEqualTo(applyInput(letter.key(), input));
-        countOutcome("resubmitted");
-      }
-    }
-
-    /**
-     * The bytes come from an earlier read, from an export, or from a command that began earlier.
-     */
+    /** The bytes come from an export of a recent version. */
     private void putState(String key) {
-      Instance read = random.nextBoolean() ? lastReadsByKey.get(key) : null;
-      int version =
-          read != null
-              ? read.moduleVersion()
-              : Math.max(1, model.getCurrentNumber() - random.nextInt(4));
-      State state = new State("put" + stepIndex, model.getLayout(version));
-      boolean namesVersion = read == null && random.nextBoolean();
-      boolean isApplied =
-          tryCall(
-              new PutInstances(
-                  1,
-                  "m",
-                  List.of(
-                      new InstanceState(
-                          key, state.text().getBytes(UTF_8), namesVersion ? version : 0)),
-                  read == null ? null : read.generation(),
-                  ModuleFixture.MODULE_ID,
-                  model.getLayout(
-                      read != null || namesVersion ? model.getCurrentNumber() : version),
-                  null));
-      if (read == null || isApplied) {
-        assertThat(isApplied).isEqualTo(state.layout() == model.getLayout(getTargetNumber(key)));
-      }
+      int version = Math.max(1, getCurrentNumber() - random.nextInt(4));
+      Binary binary = binariesByVersion.get(version);
+      byte[] state = ",%d/put/".formatted(binary.id()).getBytes(UTF_8);
+      var request = new PutInstances(1, "m", List.of(new InstanceState(key, state, version)), null);
+      boolean isApplied = fixture.awaitFailure(fixture.submitCall(request)) == null;
+      assertThat(isApplied).isEqualTo(binary.layout() == getTargetBinary(key).layout());
       if (isApplied) {
-        instancesByKey.put(key, new ExpectedInstance(state));
+        entriesByKey.put(key, parseState(state));
       }
       countOutcome(isApplied ? "put" : "put refused");
     }
 
-    private boolean tryCall(PartitionRequest<?> request) {
-      return fixture.awaitFailure(fixture.submitCall(request)) == null;
-    }
-
     private void rebuildInstance(String key) {
-      ExpectedInstance instance = instancesByKey.get(key);
-      if (instance == null) {
-        return;
-      }
-      int target = getTargetNumber(key);
-      int layout = model.getLayout(target);
-      List<String> suffixes =
-          instance.inputs.stream()
-              .map(input -> model.getBinary(target).computeSuffix("$previous", input))
-              .toList();
-      if (module.rebuildInstance(key) instanceof Rebuilt rebuilt) {
-        State start = model.convertState(instance.start, target);
-        assertThat(start.layout()).isEqualTo(layout);
-        instance.state = new State(start.text() + String.join("", suffixes), layout);
-        assertThat(rebuilt.after().state()).asString(UTF_8).isEqualTo(instance.state.text());
-        assertThat(rebuilt.inputCount()).isEqualTo(suffixes.size());
+      if (entriesByKey.containsKey(key) && module.rebuildInstance(key) instanceof Rebuilt rebuilt) {
+        entriesByKey.put(key, parseState(rebuilt.after().state()));
+        assertThat(getLayout(key)).isEqualTo(getTargetBinary(key).layout());
         countOutcome("rebuilt");
-      } else {
-        boolean needsConversion =
-            !instance.start.text().isEmpty() && instance.start.layout() != layout;
-        assertThat(needsConversion || suffixes.contains(null)).isTrue();
-        countOutcome("rebuild refused");
       }
     }
 
     private void replayInstance(String key) {
-      var usage = new GetModuleUsage(List.of(new ModuleId(1, ModuleFixture.MODULE_ID)));
-      var usageBefore = fixture.call(usage);
       try {
         assertThat(fixture.call(new ReplayInstance(1, "m", key)).isMatch()).isTrue();
         countOutcome("replayed");
       } catch (PawlException e) {
         assertThat(e.getCode())
             .isEqualTo(
-                instancesByKey.containsKey(key) ? ErrorCode.HISTORY_EXPIRED : ErrorCode.NOT_FOUND);
+                entriesByKey.containsKey(key) ? ErrorCode.HISTORY_EXPIRED : ErrorCode.NOT_FOUND);
       }
-      assertThat(fixture.call(usage)).isEqualTo(usageBefore);
     }
   }
 }

@@ -193,13 +193,12 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   /**
    * Returns to an earlier version's binary and configuration, as a new version. A repeat changes
-   * nothing. Unless {@code isForced}, an instance that a later layout converted or created stays on
-   * the last version of that layout.
+   * nothing. An instance whose layout that version does not accept stays on the last version of its
+   * layout.
    *
    * @param version the version to return to, or 0 to undo the last deploy or change of
    *     configuration
-   * @param isForced whether instances that have a later layout return too, with their state
-   *     unchanged
+   * @param isForced is refused; clients before release 0.3.0 may set it
    * @param currentVersion the version that the module must have, or 0 for any
    */
   @Operation(roles = ADMIN, effect = CHANGE)
@@ -211,9 +210,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       boolean isForced,
       int currentVersion)
       implements CatalogRequest<Deployment>, ModuleChange {
-    public RollBackModule(
-        String tenant, String stream, String module, int version, boolean isForced) {
-      this(tenant, stream, module, version, isForced, 0);
+    public RollBackModule(String tenant, String stream, String module, int version) {
+      this(tenant, stream, module, version, /* isForced= */ false, 0);
     }
   }
 
@@ -235,7 +233,11 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    */
   @Operation(roles = ADMIN, effect = CHANGE)
   record AbortRollout(String tenant, String stream, String module, boolean isForced, int version)
-      implements CatalogRequest<Deployment>, ModuleChange {}
+      implements CatalogRequest<Deployment>, ModuleChange {
+    public AbortRollout(String tenant, String stream, String module, int version) {
+      this(tenant, stream, module, /* isForced= */ false, version);
+    }
+  }
 
   /** A module after a request to change it. Unless {@code isChanged}, it is as it was. */
   record Deployment(ModuleDefinition module, boolean isChanged) {}

@@ -13,6 +13,10 @@ public record CodeId(String sha256, int executionLevel, String configSha256) {
     return !configSha256.equals(NO_CONFIG);
   }
 
+  public CodeId withConfigOf(CodeId other) {
+    return new CodeId(sha256, executionLevel, other.configSha256);
+  }
+
   public CodeId withoutConfig() {
     return new CodeId(sha256, executionLevel, NO_CONFIG);
   }

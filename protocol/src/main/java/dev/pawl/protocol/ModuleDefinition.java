@@ -20,15 +20,19 @@ public record ModuleDefinition(
    * One deploy, change of configuration or rollback.
    *
    * @param sha256 of the binary, in lower-case hexadecimal
-   * @param layout identifies the form of the state that the binary reads and writes. It is the
-   *     number of the version that introduced that form, and whose {@code on_upgrade} produces it.
+   * @param layout identifies the form of the state that the binary reads and writes: its {@code
+   *     state_version}, or else its predecessor's layout
    * @param executionLevel the ordinal of the sandbox's rules under which the binary is loaded
    * @param imageBytes the size of the memory that each callback starts from
    * @param restoredNumber the version that a rollback returned to, or 0 after a deploy
-   * @param isForced whether the rollback also takes the states of later layouts, unchanged
+   * @param isForced whether the rollback also takes the states of later layouts, unchanged. Only
+   *     releases before 0.3.0 set it.
    * @param configSha256 of the configuration, or {@link CodeId#NO_CONFIG}
    * @param expiredCount 0, unless its code or configuration is no longer retained. The version then
    *     cannot run, and stands for this many consecutive versions of its layout.
+   * @param oldestLayout the version takes the states from this layout to its own, and converts the
+   *     older ones; or {@link #INFERRED}
+   * @param declaresLayout whether the binary exports {@code state_version}
    */
   public record Version(
       int number,
@@ -42,8 +46,17 @@ public record ModuleDefinition(
       boolean isForced,
       String configSha256,
       int configBytes,
-      int expiredCount) {
-    /** Creates a version that has no configuration. */
+      int expiredCount,
+      int oldestLayout,
+      boolean declaresLayout) {
+    /**
+     * The {@code oldestLayout} of a binary that was deployed before {@link
+     * ClusterFeature#DECLARED_LAYOUTS}. Its layout is the number of the version that introduced
+     * that form, and whose {@code on_upgrade} produces it.
+     */
+    public static final int INFERRED = 0;
+
+    /** Creates a version that has an inferred layout and no configuration. */
     public Version(
         int number,
         String sha256,
@@ -66,7 +79,9 @@ public record ModuleDefinition(
           isForced,
           CodeId.NO_CONFIG,
           0,
-          0);
+          0,
+          INFERRED,
+          /* declaresLayout= */ false);
     }
 
     public CodeId getCodeId() {
@@ -102,15 +117,45 @@ public record ModuleDefinition(
           isForced,
           CodeId.NO_CONFIG,
           0,
-          count);
+          count,
+          oldestLayout,
+          declaresLayout);
+    }
+
+    /** Returns an unforced version with the same code and layouts. */
+    public Version copyAs(int newNumber, long newDeployedAtMillis, int newRestoredNumber) {
+      return new Version(
+          newNumber,
+          sha256,
+          sizeBytes,
+          newDeployedAtMillis,
+          layout,
+          executionLevel,
+          imageBytes,
+          newRestoredNumber,
+          /* isForced= */ false,
+          configSha256,
+          configBytes,
+          expiredCount,
+          oldestLayout,
+          declaresLayout);
     }
 
     public boolean isRollback() {
       return restoredNumber != 0;
     }
 
-    public boolean startsLayout() {
-      return layout == number;
+    public boolean isLayoutInferred() {
+      return oldestLayout == INFERRED;
+    }
+
+    public boolean startsInferredLayout() {
+      return isLayoutInferred() && layout == number;
+    }
+
+    /** Returns whether this version itself takes a state of {@code stateLayout}, in one step. */
+    public boolean acceptsLayout(int stateLayout) {
+      return stateLayout <= layout && stateLayout >= (isLayoutInferred() ? layout : oldestLayout);
     }
   }
 

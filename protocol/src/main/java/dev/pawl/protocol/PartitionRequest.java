@@ -334,19 +334,56 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       @Nullable String key,
       boolean isDryRun,
       byte[] pageToken,
-      int moduleId)
+      int moduleId,
+      RebuildConfig config)
       implements PartitionRequest<RebuildPage> {
     public RebuildInstances(int streamId, String module, @Nullable String key, boolean isDryRun) {
-      this(streamId, module, key, isDryRun, Bytes.EMPTY, UNCHECKED);
+      this(streamId, module, key, isDryRun, Bytes.EMPTY, UNCHECKED, RebuildConfig.UNSPECIFIED);
+    }
+
+    public RebuildInstances withConfig(RebuildConfig newConfig) {
+      return new RebuildInstances(streamId, module, key, isDryRun, pageToken, moduleId, newConfig);
     }
 
     public RebuildInstances withPageToken(byte[] newPageToken) {
-      return new RebuildInstances(streamId, module, key, isDryRun, newPageToken, moduleId);
+      return new RebuildInstances(streamId, module, key, isDryRun, newPageToken, moduleId, config);
     }
   }
 
-  /** {@code nextPageToken} is empty after the last page. */
-  record RebuildPage(List<RebuildResult> results, byte[] nextPageToken) {}
+  /**
+   * The configuration with which a rebuild runs an input that ran with another than the current.
+   */
+  enum RebuildConfig {
+    /** The instance is refused with {@link ErrorCode#CONFIRMATION_REQUIRED}. */
+    UNSPECIFIED,
+    RECORDED,
+    CURRENT;
+
+    /** Parses a user's choice, which is null if there is none. */
+    public static Optional<RebuildConfig> parse(@Nullable String name) {
+      return name == null
+          ? Optional.of(UNSPECIFIED)
+          : Stream.of(RECORDED, CURRENT).filter(it -> it.name().equalsIgnoreCase(name)).findAny();
+    }
+
+    /** Returns the refusal of {@link #RECORDED} by a cluster in which a node would ignore it. */
+    public static PawlException createUnsupportedError() {
+      return new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a rebuild with the recorded configurations needs cluster version 4; finish the upgrade of every node");
+    }
+  }
+
+  /**
+   * {@code nextPageToken} is empty after the last page.
+   *
+   * @param config the request's, which a node before release 0.3.0 neither reads nor returns
+   */
+  record RebuildPage(List<RebuildResult> results, byte[] nextPageToken, RebuildConfig config) {
+    public RebuildPage(List<RebuildResult> results, byte[] nextPageToken) {
+      this(results, nextPageToken, RebuildConfig.UNSPECIFIED);
+    }
+  }
 
   /** What a rebuild did with one instance. */
   sealed interface RebuildResult {}
@@ -732,11 +769,49 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       RolloutCounts rolloutCounts,
       boolean areDeadLettersExcessive) {}
 
-  record VersionUsage(int version, long instanceCount) {}
+  /**
+   * The instances on one version.
+   *
+   * @param leftBehindCount those that count toward {@link StreamUsage#failedUpgradeCount}
+   */
+  record VersionUsage(int version, long instanceCount, int layout, long leftBehindCount) {
+    /** The {@code layout} of a version that an accepted loss has removed without a trace. */
+    public static final int UNKNOWN_LAYOUT = 0;
+  }
+
+  /**
+   * Converts a page of a module's instances, as a read of each would. {@code pageToken} is empty
+   * for the first page.
+   */
+  @Operation(roles = ADMIN, effect = IDEMPOTENT)
+  record MigrateInstances(int streamId, String module, byte[] pageToken, int moduleId)
+      implements PartitionRequest<MigrationPage> {}
+
+  /** {@code nextPageToken} is empty after the last page. */
+  record MigrationPage(MigrationCounts counts, byte[] nextPageToken) {}
+
+  /**
+   * What a migration did.
+   *
+   * @param convertedCount the instances whose layout it changed
+   * @param failedCount those on which {@code on_upgrade} has trapped, now or earlier
+   * @param leftBehindCount those whose layout the version that their key runs does not accept
+   */
+  record MigrationCounts(long convertedCount, long failedCount, long leftBehindCount) {
+    public static final MigrationCounts ZERO = new MigrationCounts(0, 0, 0);
+
+    public MigrationCounts add(MigrationCounts other) {
+      return new MigrationCounts(
+          convertedCount + other.convertedCount,
+          failedCount + other.failedCount,
+          leftBehindCount + other.leftBehindCount);
+    }
+  }
 
   /**
    * Moves a page of idle instances off the versions before {@code firstKept}, for the catalog's
-   * leader. It runs no {@code on_upgrade} from that version on, since a rollback may still undo it.
+   * leader. Each passes to the last version of its layout. None is converted, so that a rollback
+   * still finds it unchanged.
    *
    * @param currentVersion the module's, or else the request fails
    */

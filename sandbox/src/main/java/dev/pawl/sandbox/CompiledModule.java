@@ -35,6 +35,7 @@ record CompiledModule(
     @Nullable FunctionNames functionNames,
     FuelRule fuelRule,
     ExecutionLevel level,
+    @Nullable StateVersions stateVersions,
     boolean isCodeShared,
     CodePrefetcher.Profile profile)
     implements GuestModule {
@@ -47,6 +48,11 @@ record CompiledModule(
   @Override
   public boolean hasCallback(Callback callback) {
     return getEntry(callback) != ABSENT;
+  }
+
+  @Override
+  public @Nullable StateVersions getStateVersions() {
+    return stateVersions;
   }
 
   @Override
@@ -139,6 +145,7 @@ record CompiledModule(
         null,
         FuelRule.SCRIPT,
         scriptLevel,
+        null,
         true,
         profile);
   }
@@ -160,6 +167,29 @@ record CompiledModule(
         functionNames,
         fuelRule,
         level,
+        stateVersions,
+        isCodeShared,
+        profile);
+  }
+
+  CompiledModule withStateVersions(@Nullable StateVersions declared) {
+    return new CompiledModule(
+        code,
+        messageEntry,
+        timerEntry,
+        upgradeEntry,
+        globals,
+        image,
+        initialPages,
+        maxPages,
+        functionTypeIds,
+        tables,
+        dataSegments,
+        config,
+        functionNames,
+        fuelRule,
+        level,
+        declared,
         isCodeShared,
         profile);
   }

@@ -1,9 +1,16 @@
 package dev.pawl.sandbox;
 
+import org.jspecify.annotations.Nullable;
+
 /** A compiled module. Immutable, and shared by all threads. */
 public interface GuestModule {
   /** Returns whether the module exports {@code callback}. */
   boolean hasCallback(Callback callback);
+
+  /** Returns null if the module declares none, or its execution level reads no declaration. */
+  default @Nullable StateVersions getStateVersions() {
+    return null;
+  }
 
   /** Returns the fuel of a callback whose state and payload have {@code dataBytes} together. */
   default long getFuelLimit(int dataBytes) {

@@ -52,6 +52,7 @@ final class ModuleCompiler {
         isFirstLevel ? null : new FunctionNames(module.nameSection, module.functionTypeIds.size()),
         isFirstLevel ? FuelRule.FIXED : FuelRule.BY_SIZE,
         level,
+        /* stateVersions= */ null,
         /* isCodeShared= */ false,
         new CodePrefetcher.Profile());
   }

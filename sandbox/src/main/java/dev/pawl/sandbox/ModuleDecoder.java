@@ -8,10 +8,8 @@ import dev.pawl.sandbox.ModuleDefinition.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Parses and validates everything in a binary except function bodies, on the loading thread. */
 final class ModuleDecoder {
@@ -37,7 +35,6 @@ final class ModuleDecoder {
 
   private final ModuleDefinition module = new ModuleDefinition();
   private final Map<String, Integer> typeIdsBySignature = new HashMap<>();
-  private final Set<String> exportNames = new HashSet<>();
   private final WorkBudget budget;
 
   ModuleDecoder(WorkBudget budget) {
@@ -205,7 +202,7 @@ final class ModuleDecoder {
 
   private void decodeExport(BinaryReader reader) throws InvalidModuleException {
     String name = reader.readName();
-    if (!exportNames.add(name)) {
+    if (!module.exportNames.add(name)) {
       throw reader.createError("duplicate export name " + quoteName(name));
     }
     switch (reader.readByte()) {

@@ -3,8 +3,10 @@ package dev.pawl.sandbox;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The validated sections of a module, filled in by {@link ModuleDecoder} on the loading thread. */
@@ -34,6 +36,8 @@ final class ModuleDefinition {
   final List<Global> globals = new ArrayList<>();
   final List<DataSegment> dataSegments = new ArrayList<>();
   final Map<String, Integer> exportedFunctions = new HashMap<>();
+
+  final Set<String> exportNames = new HashSet<>();
 
   final List<WarmUpMessage> warmUpMessages = new ArrayList<>();
 

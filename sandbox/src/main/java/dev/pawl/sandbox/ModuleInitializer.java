@@ -6,7 +6,6 @@ import java.lang.foreign.Arena;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,11 @@ final class ModuleInitializer {
    */
   private static final List<String> EXPORT_NAMES =
       List.of("_initialize", "_start", "__wasm_call_ctors");
+
+  /** Receives a script's module with its image, and the result of the engine's load function. */
+  interface ScriptFinisher {
+    CompiledModule apply(CompiledModule module, long result) throws InvalidModuleException;
+  }
 
   private final CompiledModule module;
   private final Interpreter interpreter;
@@ -69,16 +73,9 @@ final class ModuleInitializer {
     }
   }
 
-  /**
-   * Passes a script to {@code loadFunction} as its input.
-   *
-   * @param finish receives the module with the resulting image, and the function's result
-   */
+  /** Passes a script to {@code loadFunction} as its input. */
   static CompiledModule evaluateScript(
-      CompiledModule engine,
-      int loadFunction,
-      byte[] script,
-      BiFunction<CompiledModule, Long, CompiledModule> finish)
+      CompiledModule engine, int loadFunction, byte[] script, ScriptFinisher finish)
       throws InvalidModuleException {
     try (Arena arena = Arena.ofConfined()) {
       ModuleInitializer initializer = new ModuleInitializer(engine, arena);
@@ -87,6 +84,38 @@ final class ModuleInitializer {
       initializer.invoke("the script", engine.getFunctionEntry(loadFunction), host);
       Interpreter interpreter = initializer.interpreter;
       return finish.apply(interpreter.captureInitialState(engine), interpreter.getResult(0));
+    }
+  }
+
+  /**
+   * Returns an initialized module with what it declares about its state.
+   *
+   * @param functionsByName the indexes of its exports
+   */
+  static CompiledModule readStateVersions(
+      CompiledModule module, Map<String, Integer> functionsByName) throws InvalidModuleException {
+    if (!module.level().isAtLeast(ExecutionLevel.THIRD_SCRIPT_ENGINE)) {
+      return module;
+    }
+    return module.withStateVersions(
+        StateVersions.fromExports(
+            evaluateExport(module, functionsByName, StateVersions.CURRENT_EXPORT),
+            evaluateExport(module, functionsByName, StateVersions.OLDEST_EXPORT),
+            module.hasCallback(Callback.UPGRADE)));
+  }
+
+  /** Returns null if the module has no such export. Its effects are not part of the image. */
+  private static @Nullable Integer evaluateExport(
+      CompiledModule module, Map<String, Integer> functionsByName, String name)
+      throws InvalidModuleException {
+    Integer function = functionsByName.get(name);
+    if (function == null) {
+      return null;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      ModuleInitializer initializer = new ModuleInitializer(module, arena);
+      initializer.invoke(name, module.getFunctionEntry(function), null);
+      return (int) initializer.interpreter.getResult(0);
     }
   }
 

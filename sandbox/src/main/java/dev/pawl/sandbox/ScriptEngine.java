@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,15 +18,19 @@ final class ScriptEngine {
   private static final int TIMER_FLAG = 1;
   private static final int UPGRADE_FLAG = 2;
 
+  /** The engine has these exports for every script, and a flag says whether the script has too. */
+  private static final Map<String, Integer> FLAGS_BY_EXPORT =
+      Map.of(StateVersions.CURRENT_EXPORT, 4, StateVersions.OLDEST_EXPORT, 8);
+
   /** An engine is compiled when the first script needs it. */
   private static final Map<String, ScriptEngine> ENGINES_BY_RESOURCE = new ConcurrentHashMap<>();
 
   private final CompiledModule engine;
-  private final int loadFunction;
+  private final Map<String, Integer> functionsByName;
 
-  private ScriptEngine(CompiledModule engine, int loadFunction) {
+  private ScriptEngine(CompiledModule engine, Map<String, Integer> functionsByName) {
     this.engine = engine;
-    this.loadFunction = loadFunction;
+    this.functionsByName = functionsByName;
   }
 
   /** A script names its required export, and a WebAssembly binary starts with a zero byte. */
@@ -54,11 +59,19 @@ final class ScriptEngine {
         ENGINES_BY_RESOURCE.computeIfAbsent(getResourceName(level), ScriptEngine::create);
     return ModuleInitializer.evaluateScript(
         shared.engine.forScript(level, config, true, true),
-        shared.loadFunction,
+        requireNonNull(shared.functionsByName.get("load_script")),
         script,
         (module, flags) ->
-            module.forScript(
-                level, config, (flags & TIMER_FLAG) != 0, (flags & UPGRADE_FLAG) != 0));
+            ModuleInitializer.readStateVersions(
+                module.forScript(
+                    level, config, (flags & TIMER_FLAG) != 0, (flags & UPGRADE_FLAG) != 0),
+                shared.selectDeclarations(flags)));
+  }
+
+  private Map<String, Integer> selectDeclarations(long flags) {
+    Map<String, Integer> declarations = new HashMap<>(functionsByName);
+    declarations.keySet().removeIf(name -> (flags & FLAGS_BY_EXPORT.getOrDefault(name, 0)) == 0);
+    return declarations;
   }
 
   private static ScriptEngine create(String resourceName) {
@@ -68,7 +81,7 @@ final class ScriptEngine {
       ModuleDefinition definition = new ModuleDecoder(budget).decode(wasm);
       return new ScriptEngine(
           WasmRuntime.build(definition, budget, ExecutionLevel.INITIALIZER, new byte[0]),
-          requireNonNull(definition.exportedFunctions.get("load_script")));
+          Map.copyOf(definition.exportedFunctions));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InvalidModuleException e) {

@@ -53,12 +53,25 @@ public final class WasmRuntime implements GuestRuntime {
         ModuleCompiler.compile(
             module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES, level, config);
     checkAbi(module);
-    return ModuleInitializer.initialize(module, compiled, level);
+    if (level.isAtLeast(ExecutionLevel.THIRD_SCRIPT_ENGINE)) {
+      checkDeclarations(module);
+    }
+    return ModuleInitializer.readStateVersions(
+        ModuleInitializer.initialize(module, compiled, level), module.exportedFunctions);
   }
 
   @Override
   public GuestExecutor createExecutor() {
     return new Interpreter(Arena.ofAuto(), tier == null ? null : new TierSelector(tier));
+  }
+
+  private static void checkDeclarations(ModuleDefinition module) throws InvalidModuleException {
+    for (String name : List.of(StateVersions.CURRENT_EXPORT, StateVersions.OLDEST_EXPORT)) {
+      if (module.exportNames.contains(name) && !module.exportedFunctions.containsKey(name)) {
+        throw new InvalidModuleException("export " + name + " must be a function");
+      }
+      module.checkExportType(name, new FunctionType(List.of(), List.of(ValueType.I32)));
+    }
   }
 
   private static void checkAbi(ModuleDefinition module) throws InvalidModuleException {

@@ -157,7 +157,7 @@ class CommandTargetTest {
             "abort",
             1,
             replaceRollout,
-            runDuringRollout((admin, tenant) -> admin.abortRollout(tenant, STREAM, MODULE, false))),
+            runDuringRollout((admin, tenant) -> admin.abortRollout(tenant, STREAM, MODULE))),
         createScenario(
             "delete instance of a replaced module",
             TenantFixture::replaceModule,
@@ -324,7 +324,9 @@ class CommandTargetTest {
 
   @Test
   void delayedDeletionAtAQuotaLeavesALaterLifetimeUnchanged() {
-    byte[] upgrade = TenantFixture.compileModule("(func (export \"on_upgrade\") (param i32))");
+    byte[] upgrade =
+        TenantFixture.compileModule(
+            "(func (export \"state_version\") (result i32) (i32.const 2)) (func (export \"on_upgrade\") (param i32))");
     Scenario scenario =
         new Scenario(
             "delete unconverted instance",

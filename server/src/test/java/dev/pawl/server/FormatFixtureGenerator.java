@@ -83,6 +83,7 @@ class FormatFixtureGenerator {
           (call $emit (i32.const 16) (call $input_size))
           (call $timer_set (i32.const 7) (i64.const %d)))
         (func (export "on_timer") (param i32) (call $emit (i32.const 0) (i32.const 5)))
+        (func (export "state_version") (result i32) (i32.const %1$d))
         (func (export "on_upgrade") (param i32) (call $append (i32.const 5) (i32.const 3))))
       """
         .formatted(version, FormatFixture.TIMER_DEADLINE_MILLIS);

@@ -224,7 +224,8 @@ class FormatFixtureTest {
     assertThat(admin.replayInstance(TENANT, STREAM, MODULE, SHARED_KEY).isMatch()).isTrue();
     admin.rollBackModule(TENANT, STREAM, MODULE, 1);
     assertThat(admin.getUsage(TENANT, STREAM).failedUpgradeCount()).isEqualTo(STATES_BY_KEY.size());
-    admin.restoreVersion(TENANT, STREAM, MODULE, 1, /* isForced= */ true);
+    String script = "export const stateVersion = 2; export function onMessage() {}";
+    admin.deployModule(TENANT, STREAM, MODULE, script.getBytes(UTF_8), false);
     Instance instance = admin.getInstance(TENANT, STREAM, MODULE, "logged-small");
     assertThat(instance.state()).asString(UTF_8).isEqualTo("logged");
     assertThat(instance.moduleVersion()).isEqualTo(4);

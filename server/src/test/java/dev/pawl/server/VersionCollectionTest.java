@@ -24,7 +24,7 @@ class VersionCollectionTest {
   private static final int BINARY_BYTES = 100_000;
 
   @Test
-  void deploysGoOnPastTheQuotaAndIdleInstancesConvertOnlyUpToTheRollbackWindow() throws Exception {
+  void deploysGoOnPastTheQuotaAndIdleInstancesStayUnconverted() throws Exception {
     try (LocalCluster cluster =
             LocalCluster.startTemporary(
                 LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(4));
@@ -58,20 +58,20 @@ class VersionCollectionTest {
         }
       }
 
-      // Version 13 is the oldest of the last eight, so nothing after it may have run yet.
+      // Version 13 is the oldest of the last eight, and must be the first to convert.
       admin.rollBackModule("acme", "gps", "m", 13);
       admin.forEachInstance(
           "acme",
           "gps",
           "m",
-          instance -> assertThat(new String(instance.state(), UTF_8)).isEqualTo("abcdefghijklm"));
+          instance -> assertThat(new String(instance.state(), UTF_8)).isEqualTo("am"));
       assertThat(admin.getUsage("acme", "gps").instanceCount()).isEqualTo(200);
       assertThat(admin.getUsage("acme", "gps").failedUpgradeCount()).isZero();
       assertThat(admin.replayInstance("acme", "gps", "m", "key-0").isMatch()).isTrue();
     }
   }
 
-  /** Each callback of the version appends its letter to the state. */
+  /** Each callback of the version appends its letter, which is also its layout, to the state. */
   private static void deploy(Admin admin, char letter) throws InvalidModuleException {
     String wat =
         """
@@ -84,6 +84,8 @@ class VersionCollectionTest {
           (func $append (export "on_message")
             (call $state_resize (i32.add (call $state_size) (i32.const 1)))
             (call $state_write (i32.sub (call $state_size) (i32.const 1)) (i32.const 0) (i32.const 1)))
+          (func (export "state_version") (result i32) (i32.load8_u (i32.const 0)))
+          (func (export "oldest_state_version") (result i32) (i32.const 1))
           (func (export "on_upgrade") (param i32) (call $append)))
         """
             .formatted(String.valueOf(letter).repeat(BINARY_BYTES));

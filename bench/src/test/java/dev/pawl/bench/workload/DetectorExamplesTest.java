@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.PartitionRequest.Timer;
-import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.StateVersions;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
@@ -547,7 +547,7 @@ class DetectorExamplesTest {
   @Test
   void spansHaveTheirOwnLayout() throws Exception {
     byte[] wasm = GuestBinaries.readExample(DRIVER_FATIGUE.getFileName());
-    assertThat(new WasmRuntime().load(wasm).hasCallback(Callback.UPGRADE)).isTrue();
+    assertThat(new WasmRuntime().load(wasm).getStateVersions()).isEqualTo(new StateVersions(2, 1));
   }
 
   @Test

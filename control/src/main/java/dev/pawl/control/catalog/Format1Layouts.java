@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Gives the versions that release 0.1.0 deployed the layouts that {@link VersionRules} would have.
- * That takes their binaries, which {@link CatalogFormat1} does not have when it reads a row.
+ * Gives the versions that release 0.1.0 deployed the layouts that {@link InferredLayouts} would
+ * have. That takes their binaries, which {@link CatalogFormat1} does not have when it reads a row.
  */
 final class Format1Layouts {
   /** The layout of a version as it is read from format 1. */
@@ -54,13 +54,13 @@ final class Format1Layouts {
       int number = stored.number();
       long timeMillis = stored.deployedAtMillis();
       if (earlier == null || (earlier.equals(versions.getLast()) && !earlier.isRollback())) {
-        versions.add(VersionRules.createDeploy(versions, number, code, timeMillis));
+        versions.add(InferredLayouts.createDeploy(versions, number, code, timeMillis));
       } else if (exportsUpgrade
           && versions.stream()
               .anyMatch(it -> it.layout() == earlier.layout() && !it.sha256().equals(sha256))) {
-        versions.add(VersionRules.createDeploy(List.of(), number, code, timeMillis));
+        versions.add(InferredLayouts.createDeploy(List.of(), number, code, timeMillis));
       } else {
-        versions.add(VersionRules.restoreVersion(earlier, number, false, timeMillis));
+        versions.add(earlier.copyAs(number, timeMillis, earlier.number()));
       }
     }
     return new ModuleDefinition(module.id(), module.name(), List.copyOf(versions));

@@ -9,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides which old versions of a module no rollback, replay or instance needs any more. */
@@ -43,10 +45,35 @@ public final class VersionRetention {
    */
   public static List<Version> dropUnused(
       ModuleDefinition module, int firstKept, Collection<Integer> usedNumbers) {
+    Set<Integer> usedLayouts =
+        usedNumbers.stream()
+            .flatMap(number -> module.findVersion(number).stream())
+            .map(Version::layout)
+            .collect(Collectors.toSet());
+    Set<Version> runnable = findLastOfEachLayout(module, usedLayouts::contains);
+    if (module.versions().stream()
+        .filter(version -> version.getLastNumber() >= firstKept || runnable.contains(version))
+        .anyMatch(Version::isLayoutInferred)) {
+      runnable.addAll(findInferredSteps(module, firstKept, usedNumbers));
+    }
+    return VersionRules.expireVersions(
+        module.versions(), version -> version.number() < firstKept && !runnable.contains(version));
+  }
+
+  private static Set<Version> findLastOfEachLayout(
+      ModuleDefinition module, IntPredicate isIncluded) {
+    Map<Integer, Version> lastByLayout = new HashMap<>();
+    module.versions().stream()
+        .filter(version -> isIncluded.test(version.layout()))
+        .forEach(version -> lastByLayout.put(version.layout(), version));
+    return new HashSet<>(lastByLayout.values());
+  }
+
+  /** Finds the versions through which an instance passes to one with an inferred layout. */
+  private static Set<Version> findInferredSteps(
+      ModuleDefinition module, int firstKept, Collection<Integer> usedNumbers) {
     List<Version> versions = module.versions();
-    int minNumber =
-        Math.min(
-            firstKept, usedNumbers.stream().mapToInt(number -> number).min().orElse(firstKept));
+    int minNumber = usedNumbers.stream().reduce(firstKept, Math::min);
     // A forced rollback moves the instances before it back to its layout.
     List<Version> forced =
         versions.stream()
@@ -62,32 +89,19 @@ public final class VersionRetention {
             .mapToInt(Version::layout)
             .min()
             .orElseThrow();
-    Set<Version> runnable = findRunnable(module, minLayout);
-    runnable.addAll(forced);
-    return VersionRules.expireVersions(
-        versions, version -> version.number() < firstKept && !runnable.contains(version));
-  }
-
-  /**
-   * Finds the last version of each layout from {@code minLayout} on, and the later ones'
-   * converters.
-   */
-  private static Set<Version> findRunnable(ModuleDefinition module, int minLayout) {
-    Map<Integer, Version> lastByLayout = new HashMap<>();
     Map<Integer, Version> convertersByLayout = new HashMap<>();
-    for (Version version : module.versions()) {
-      if (version.layout() >= minLayout) {
-        lastByLayout.put(version.layout(), version);
-      }
+    for (Version version : versions) {
       Version converter = convertersByLayout.get(version.layout());
       if (version.layout() > minLayout
-          && (version.startsLayout()
+          && version.isLayoutInferred()
+          && (version.startsInferredLayout()
               || (converter != null && converter.sha256().equals(version.sha256())))) {
         convertersByLayout.put(version.layout(), version);
       }
     }
-    Set<Version> runnable = new HashSet<>(lastByLayout.values());
-    runnable.addAll(convertersByLayout.values());
-    return runnable;
+    Set<Version> steps = findLastOfEachLayout(module, layout -> layout >= minLayout);
+    steps.addAll(convertersByLayout.values());
+    steps.addAll(forced);
+    return steps;
   }
 }

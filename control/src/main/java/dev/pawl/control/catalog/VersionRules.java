@@ -5,6 +5,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.StateVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,16 +14,26 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which version a deploy or a rollback adds to a module, if any. Partitions derive from the
  * versions what happens to each instance.
  */
 public final class VersionRules {
-  /** What the rules need to know of a valid binary and its configuration. */
+  /**
+   * What the rules need to know of a valid binary and its configuration.
+   *
+   * @param stateVersions null if the binary declares none
+   */
   public record Code(
-      CodeId id, int sizeBytes, int configBytes, int imageBytes, boolean exportsUpgrade) {
-    /** Describes a binary that has no configuration. */
+      CodeId id,
+      int sizeBytes,
+      int configBytes,
+      int imageBytes,
+      boolean exportsUpgrade,
+      @Nullable StateVersions stateVersions) {
+    /** Describes a binary that has no configuration and no declaration. */
     public Code(
         String sha256, int sizeBytes, int executionLevel, int imageBytes, boolean exportsUpgrade) {
       this(
@@ -30,9 +41,31 @@ public final class VersionRules {
           sizeBytes,
           0,
           imageBytes,
-          exportsUpgrade);
+          exportsUpgrade,
+          null);
+    }
+
+    Version createVersion(int number, long nowMillis, int layout, int oldestLayout) {
+      return new Version(
+          number,
+          id.sha256(),
+          sizeBytes,
+          nowMillis,
+          layout,
+          id.executionLevel(),
+          imageBytes,
+          /* restoredNumber= */ 0,
+          /* isForced= */ false,
+          id.configSha256(),
+          configBytes,
+          /* expiredCount= */ 0,
+          oldestLayout,
+          stateVersions != null);
     }
   }
+
+  /** That of a new module whose binary declares none. */
+  private static final int DEFAULT_LAYOUT = 1;
 
   /** The newest versions keep their configuration, for replay and rollback. */
   public static final int RECENT_VERSION_COUNT = 8;
@@ -50,37 +83,39 @@ public final class VersionRules {
   /** Returns the version {@code number} that deploys {@code code} after {@code versions}. */
   public static Version createDeploy(
       List<Version> versions, int number, Code code, long nowMillis) {
-    return new Version(
-        number,
-        code.id().sha256(),
-        code.sizeBytes(),
-        nowMillis,
-        chooseLayout(versions, number, code),
-        code.id().executionLevel(),
-        code.imageBytes(),
-        0,
-        false,
-        code.id().configSha256(),
-        code.configBytes(),
-        0);
+    StateVersions declared = code.stateVersions();
+    int inherited = versions.isEmpty() ? DEFAULT_LAYOUT : versions.getLast().layout();
+    int layout = declared == null ? inherited : declared.current();
+    Version earlier = findVersion(versions, code.id().sha256()).orElse(null);
+    if (earlier != null && earlier.layout() != layout) {
+      throw RolloutRules.createRefusal(
+          ("the binary had layout %d as version %d, but would now have layout %d; use 'pawl module"
+                  + " rollback', or deploy a binary whose state_version declares its layout")
+              .formatted(earlier.layout(), earlier.number(), layout));
+    } else if (code.exportsUpgrade()
+        && layout == DEFAULT_LAYOUT
+        && !versions.isEmpty()
+        && versions.stream().noneMatch(Version::declaresLayout)) {
+      // The author may take the state of a binary that declares nothing to have version 0.
+      throw RolloutRules.createRefusal(
+          "state_version is 1, which is the layout of a module that declares none, so on_upgrade would never run; declare a higher one, or remove on_upgrade");
+    }
+    return code.createVersion(
+        number, nowMillis, layout, declared == null ? layout : declared.oldest());
   }
 
-  /**
-   * {@link VersionRetention} keeps every conversion from a layout that has a runnable version. From
-   * any other, the instances that the binary creates could never reach a later layout.
-   */
-  private static int chooseLayout(List<Version> versions, int number, Code code) {
-    Version earlier = findVersion(versions, code.id().sha256()).orElse(null);
-    if (earlier == null) {
-      return versions.isEmpty() || code.exportsUpgrade() ? number : versions.getLast().layout();
-    } else if (versions.stream()
-        .noneMatch(it -> !it.isExpired() && it.layout() == earlier.layout())) {
-      throw RolloutRules.createRefusal(
-          ("the binary was version %d, with layout %d, which no instance or retained version has any more;"
-                  + " deploy a binary for layout %d, or use --reset-state")
-              .formatted(earlier.number(), earlier.layout(), versions.getLast().layout()));
+  /** Returns the version {@code number} that runs the binary of {@code current} as {@code code}. */
+  public static Version createConfigChange(Version current, int number, Code code, long nowMillis) {
+    StateVersions declared = code.stateVersions();
+    if (declared != null
+        && !declared.equals(new StateVersions(current.layout(), current.oldestLayout()))) {
+      throw new PawlException(
+          ErrorCode.INVALID_MODULE,
+          "state_version and oldest_state_version must not depend on the configuration, but change from %d and %d to %d and %d"
+              .formatted(
+                  current.layout(), current.oldestLayout(), declared.current(), declared.oldest()));
     }
-    return earlier.layout();
+    return code.createVersion(number, nowMillis, current.layout(), current.oldestLayout());
   }
 
   /**
@@ -90,7 +125,7 @@ public final class VersionRules {
    * @param targetNumber the version to return to, or 0 to undo the last deploy
    */
   public static Optional<Version> createRollback(
-      ModuleDefinition module, int number, int targetNumber, boolean isForced, long nowMillis) {
+      ModuleDefinition module, int number, int targetNumber, long nowMillis) {
     Version current = module.getCurrentVersion();
     Version target = targetNumber == 0 ? getDefaultTarget(module) : module.getVersion(targetNumber);
     if (target.isExpired()) {
@@ -100,28 +135,10 @@ public final class VersionRules {
               .formatted(module.name(), targetNumber, RECENT_VERSION_COUNT));
     }
     // A binary that release 0.1.0 deployed twice can have two layouts.
-    if (current.getCodeId().equals(target.getCodeId())
-        && current.layout() == target.layout()
-        && (current.isForced() || !isForced)) {
+    if (current.getCodeId().equals(target.getCodeId()) && current.layout() == target.layout()) {
       return Optional.empty();
     }
-    return Optional.of(restoreVersion(target, number, isForced, nowMillis));
-  }
-
-  static Version restoreVersion(Version target, int number, boolean isForced, long nowMillis) {
-    return new Version(
-        number,
-        target.sha256(),
-        target.sizeBytes(),
-        nowMillis,
-        target.layout(),
-        target.executionLevel(),
-        target.imageBytes(),
-        target.number(),
-        isForced,
-        target.configSha256(),
-        target.configBytes(),
-        0);
+    return Optional.of(target.copyAs(number, nowMillis, target.number()));
   }
 
   /**
@@ -144,8 +161,8 @@ public final class VersionRules {
 
   /**
    * Drops the code of the versions that {@code isUnused} selects. Their entries stay, since they
-   * define the layout of each version number and binary, and each layout's parent. An entry that
-   * adds nothing to that is merged into the one before it.
+   * define the layout of each version number and binary, and each inferred layout's parent. An
+   * entry that adds nothing to that is merged into the one before it.
    */
   static List<Version> expireVersions(List<Version> versions, Predicate<Version> isUnused) {
     List<Version> result = new ArrayList<>();
@@ -174,6 +191,8 @@ public final class VersionRules {
   private static boolean canMerge(Version previous, Version next) {
     return previous.isExpired()
         && previous.layout() == next.layout()
+        && previous.isLayoutInferred() == next.isLayoutInferred()
+        && previous.declaresLayout() == next.declaresLayout()
         && previous.getLastNumber() + 1 == next.number()
         && !next.isForced();
   }

@@ -101,6 +101,7 @@ public final class CatalogService {
   private final Enforcer enforcer;
   private final ChangeExecutor changes;
   private final CheckedRemovals removals;
+  private final CheckedDeploys deploys;
   private final ChangeLimiter limiter;
   private final UnfinishedRestore unfinishedRestore;
 
@@ -126,6 +127,7 @@ public final class CatalogService {
     enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
     changes = new ChangeExecutor(writer, enforcer);
     removals = new CheckedRemovals(writer, poller, rounds, changes);
+    deploys = new CheckedDeploys(writer, poller, rounds, changes);
     limiter = new ChangeLimiter(clock);
     unfinishedRestore = new UnfinishedRestore(writer, timers);
     new VersionCollector(writer, clock, timers, peers).start();
@@ -406,10 +408,7 @@ public final class CatalogService {
             }
             return result;
           };
-      rounds.changeWhileHeld(
-          streamId,
-          attempt.responder()::fail,
-          () -> changes.executeWhileHeld(attempt, heldCommand));
+      deploys.changeWhileHeld(streamId, attempt, target, heldCommand);
     }
   }
 

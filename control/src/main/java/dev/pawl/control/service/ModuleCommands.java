@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.InferredLayouts;
 import dev.pawl.control.catalog.RolloutRules;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
@@ -37,6 +38,7 @@ import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.sandbox.StateVersions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -149,6 +151,10 @@ final class ModuleCommands {
       throw RolloutRules.createRefusal(
           "the binary has layout %d, so it cannot take over keys of layout %d; use 'pawl module rollback'"
               .formatted(next.layout(), previous.layout()));
+    } else if (!next.isLayoutInferred() && !next.acceptsLayout(previous.layout())) {
+      throw RolloutRules.createRefusal(
+          "the binary has layout %d, and does not convert layout %d, which the other keys would keep; export on_upgrade and an oldest_state_version of %d"
+              .formatted(next.layout(), previous.layout(), previous.layout()));
     } else if (!catalog.isEnabled(ClusterFeature.ROLLOUTS)) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE, "a rollout needs a release after 0.1.0 on every node");
@@ -172,6 +178,7 @@ final class ModuleCommands {
 
   /** {@code stopReason} is null unless the cluster itself ends the rollout. */
   Deployment abortRollout(AbortRollout request, @Nullable String stopReason, long nowMillis) {
+    requireUnforced(request.isForced());
     StreamRow stream = getStream(request);
     ModuleDefinition module = getModule(stream, request.module());
     int targetNumber = RolloutRules.getAbortTarget(module, request.version());
@@ -179,7 +186,7 @@ final class ModuleCommands {
     if (running != null) {
       module = module.withRollout(running.toRolledBack(stopReason));
     }
-    return restoreVersion(stream, module, targetNumber, request.isForced(), nowMillis);
+    return restoreVersion(stream, module, targetNumber, nowMillis);
   }
 
   private Deployment setRollout(ModuleChange target, Rollout rollout) {
@@ -244,9 +251,32 @@ final class ModuleCommands {
         addVersion(
             stream,
             base,
-            VersionRules.createDeploy(base.versions(), number, valid.code(), nowMillis));
+            target instanceof SetModuleConfig
+                ? VersionRules.createConfigChange(
+                    base.getCurrentVersion(), number, valid.code(), nowMillis)
+                : createDeploy(base.versions(), number, valid, nowMillis));
     requireModuleQuota(tenant);
     return deployment;
+  }
+
+  private ModuleDefinition.Version createDeploy(
+      List<ModuleDefinition.Version> versions, int number, ValidModule valid, long nowMillis) {
+    if (catalog.isEnabled(ClusterFeature.DECLARED_LAYOUTS)) {
+      return VersionRules.createDeploy(versions, number, valid.code(), nowMillis);
+    } else if (StateVersions.isDeclaredIn(valid.source().wasm())) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "a module that exports state_version needs cluster version %d; finish the upgrade of every node"
+              .formatted(ClusterFeature.DECLARED_LAYOUTS.getVersion()));
+    }
+    return InferredLayouts.createDeploy(versions, number, valid.code(), nowMillis);
+  }
+
+  private static void requireUnforced(boolean isForced) {
+    if (isForced) {
+      throw RolloutRules.createRefusal(
+          "a rollback cannot be forced; to convert states back, deploy a binary with a higher state_version and an on_upgrade");
+    }
   }
 
   /** Returns the {@link ModuleDefinition#firstId} of the module that replaces {@code previous}. */
@@ -265,6 +295,7 @@ final class ModuleCommands {
 
   /** Adds no binary, so a tenant that is over its quota can still roll back. */
   Deployment rollBack(RollBackModule request, long nowMillis) {
+    requireUnforced(request.isForced());
     StreamRow stream = getStream(request);
     ModuleDefinition module = getModule(stream, request.module());
     Rollout running = module.findRunningRollout();
@@ -275,27 +306,21 @@ final class ModuleCommands {
     int currentNumber = module.getCurrentVersion().number();
     if (request.currentVersion() != 0
         && request.currentVersion() != currentNumber
-        && VersionRules.createRollback(
-                module, currentNumber + 1, request.version(), request.isForced(), nowMillis)
+        && VersionRules.createRollback(module, currentNumber + 1, request.version(), nowMillis)
             .isPresent()) {
       throw new PawlException(
           ErrorCode.GENERATION_MISMATCH,
           "module %s went from version %d to %d after this request began, so the request left it unchanged"
               .formatted(module.name(), request.currentVersion(), currentNumber));
     }
-    return restoreVersion(stream, module, request.version(), request.isForced(), nowMillis);
+    return restoreVersion(stream, module, request.version(), nowMillis);
   }
 
   private Deployment restoreVersion(
-      StreamRow stream,
-      ModuleDefinition module,
-      int targetNumber,
-      boolean isForced,
-      long nowMillis) {
+      StreamRow stream, ModuleDefinition module, int targetNumber, long nowMillis) {
     RolloutRules.requireNoneRunning(module);
     Optional<ModuleDefinition.Version> version =
-        VersionRules.createRollback(
-            module, getNextVersionNumber(module), targetNumber, isForced, nowMillis);
+        VersionRules.createRollback(module, getNextVersionNumber(module), targetNumber, nowMillis);
     return version.isEmpty()
         ? new Deployment(module, false)
         : addVersion(stream, module, version.get());

@@ -198,7 +198,8 @@ public final class ModuleValidator {
               source.wasm().length,
               source.config().length,
               module.getImageBytes(),
-              module.hasCallback(Callback.UPGRADE));
+              module.hasCallback(Callback.UPGRADE),
+              module.getStateVersions());
       if (loaded != null) {
         return () -> upload.onValid().accept(new ValidModule(source, code), responder);
       }

@@ -163,8 +163,7 @@ final class RolloutMonitor {
         "Stopping the rollout of {}/{}/{}: {}", stream.tenant(), stream.name(), module, reason);
     new ModuleCommands(transaction, Principal.OPERATOR)
         .abortRollout(
-            new AbortRollout(
-                stream.tenant(), stream.name(), module, /* isForced= */ false, rollout.version),
+            new AbortRollout(stream.tenant(), stream.name(), module, rollout.version),
             reason,
             clock.getEpochMillis());
   }

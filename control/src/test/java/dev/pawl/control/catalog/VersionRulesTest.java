@@ -11,6 +11,7 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.StateVersions;
 import dev.pawl.sandbox.WatCompiler;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ class VersionRulesTest {
   private final List<Version> versions = new ArrayList<>();
 
   @Test
-  void onlyANewBinaryWithUpgradeStartsALayout() {
+  void onlyANewBinaryWithUpgradeStartsAnInferredLayout() {
     deploy("a", "b", "up1", "c", "up2", "up1", "d", "a");
 
     assertThat(versions).map(Version::layout).containsExactly(1, 1, 3, 3, 5, 3, 3, 1);
@@ -35,30 +36,66 @@ class VersionRulesTest {
 
     assertThat(VersionRules.isCurrent(getModule(), createCode("up1"))).isTrue();
     assertThat(VersionRules.isCurrent(getModule(), newLevel)).isFalse();
-    versions.add(VersionRules.createDeploy(versions, 3, newLevel, 0));
+    versions.add(InferredLayouts.createDeploy(versions, 3, newLevel, 0));
     assertThat(versions.getLast().layout()).isEqualTo(2);
-    assertThat(rollBack(0, false)).map(Version::executionLevel).hasValue(0);
+    assertThat(rollBack(0)).map(Version::executionLevel).hasValue(0);
   }
 
   @Test
-  void repeatedRollbackChangesNothingUnlessItAddsForceOrNamesAVersion() {
+  void repeatedRollbackChangesNothingUnlessItNamesAVersion() {
     deploy("a", "b", "up1");
 
-    assertThat(rollBack(0, false)).map(Version::sha256).hasValue("b");
-    assertThat(rollBack(0, false)).isEmpty();
-    assertThat(rollBack(2, false)).isEmpty();
-    assertThat(rollBack(0, true)).map(Version::sha256).hasValue("b");
-    assertThat(rollBack(0, true)).isEmpty();
-    assertThat(rollBack(0, false)).isEmpty();
-    assertThat(rollBack(1, false)).map(Version::sha256).hasValue("a");
+    assertThat(rollBack(0)).map(Version::sha256).hasValue("b");
+    assertThat(rollBack(0)).isEmpty();
+    assertThat(rollBack(2)).isEmpty();
+
+    assertThat(rollBack(1)).map(Version::sha256).hasValue("a");
+  }
+
+  @Test
+  void binaryHasTheLayoutThatItDeclaresOrElseItsPredecessors() {
+    deployDeclared("a", null);
+    deployDeclared("up1", new StateVersions(7, 1));
+    deployDeclared("up2", new StateVersions(7, 6));
+    deployDeclared("b", null);
+
+    assertThat(versions).map(Version::layout).containsExactly(1, 7, 7, 7);
+    assertThat(versions).map(Version::oldestLayout).containsExactly(1, 1, 6, 7);
+    assertThatThrownBy(() -> deployDeclared("a", null))
+        .hasMessageContaining("had layout 1 as version 1");
+  }
+
+  @Test
+  void upgradeToTheDefaultLayoutIsRefusedUnlessABinaryHasDeclaredIt() {
+    deployDeclared("a", null);
+    assertThatThrownBy(() -> deployDeclared("up1", new StateVersions(1, 1)))
+        .hasMessageContaining("on_upgrade would never run");
+
+    deployDeclared("b", new StateVersions(1, 1));
+    deployDeclared("up1", new StateVersions(1, 1));
+  }
+
+  @Test
+  void configurationCannotChangeTheDeclaration() {
+    deployDeclared("up1", new StateVersions(2, 1));
+    Code code = new Code(new CodeId("up1", 0, "config"), 0, 1, 0, true, new StateVersions(3, 2));
+
+    assertThatThrownBy(() -> VersionRules.createConfigChange(versions.getLast(), 2, code, 0))
+        .hasMessageContaining("must not depend on the configuration");
+  }
+
+  private void deployDeclared(String name, StateVersions declared) {
+    Code code =
+        new Code(new CodeId(name, 0, CodeId.NO_CONFIG), 0, 0, 0, name.startsWith("up"), declared);
+    versions.add(VersionRules.createDeploy(versions, versions.size() + 1, code, 0));
   }
 
   @Test
   void rollbackNeedsAnEarlierVersion() {
     deploy("a");
 
-    assertThatThrownBy(() -> rollBack(0, false)).hasMessageContaining("no other binary");
-    assertThatThrownBy(() -> rollBack(2, false)).hasMessageContaining("no version 2");
+    assertThatThrownBy(() -> rollBack(0)).hasMessageContaining("no other binary");
+    assertThatThrownBy(() -> rollBack(2)).hasMessageContaining("no version 2");
   }
 
   private List<Version> migrateVersions(String... names) throws InvalidModuleException {
@@ -96,9 +133,9 @@ class VersionRulesTest {
     versions.clear();
     versions.addAll(migrated);
 
-    assertThat(rollBack(2, false)).as("the first rollback").map(Version::layout).hasValue(2);
-    assertThat(rollBack(2, false)).as("the repeated rollback").isEmpty();
-    assertThat(rollBack(4, false)).map(Version::layout).hasValue(4);
+    assertThat(rollBack(2)).as("the first rollback").map(Version::layout).hasValue(2);
+    assertThat(rollBack(2)).as("the repeated rollback").isEmpty();
+    assertThat(rollBack(4)).map(Version::layout).hasValue(4);
   }
 
   @Test
@@ -124,9 +161,8 @@ class VersionRulesTest {
     assertThat(getModule().getVersion(1_997).layout()).isEqualTo(5);
     assertThat(versions.stream().flatMap(version -> version.listBinaryHashes().stream()).distinct())
         .hasSize(2 + 1 + VersionRules.RECENT_VERSION_COUNT);
-    assertThatThrownBy(() -> rollBack(3, false))
-        .hasMessageContaining("no longer retains version 3");
-    assertThat(rollBack(4, false)).map(Version::configSha256).hasValue("config-4");
+    assertThatThrownBy(() -> rollBack(3)).hasMessageContaining("no longer retains version 3");
+    assertThat(rollBack(4)).map(Version::configSha256).hasValue("config-4");
   }
 
   @Test
@@ -142,7 +178,7 @@ class VersionRulesTest {
   void thousandsOfDeploysKeepEveryLayoutInABoundedList() {
     for (int number = 1; number <= 3_000; number++) {
       String name = (number % 100 == 1 ? "up" : "b") + number;
-      versions.add(VersionRules.createDeploy(versions, number, createCode(name), 0));
+      versions.add(InferredLayouts.createDeploy(versions, number, createCode(name), 0));
       if (number % 50 == 0) {
         List<Version> retained = VersionRetention.dropUnused(getModule(), number - 7, List.of());
         versions.clear();
@@ -155,7 +191,7 @@ class VersionRulesTest {
     for (int number = 1; number <= 3_000; number++) {
       assertThat(module.getVersion(number).layout()).isEqualTo((number - 1) / 100 * 100 + 1);
     }
-    assertThat(VersionRules.createDeploy(versions, 3_001, createCode("up2901"), 0).layout())
+    assertThat(InferredLayouts.createDeploy(versions, 3_001, createCode("up2901"), 0).layout())
         .isEqualTo(2_901);
     assertThatThrownBy(() -> deploy("up101")).hasMessageContaining("was version 101");
   }
@@ -163,8 +199,9 @@ class VersionRulesTest {
   private void configure(String name, int count) {
     for (int index = 0; index < count; index++) {
       int number = versions.getLast().number() + 1;
-      Code code = new Code(new CodeId(name, 0, "config-" + number), 0, 1, 0, name.startsWith("up"));
-      versions.add(VersionRules.createDeploy(versions, number, code, 0));
+      Code code =
+          new Code(new CodeId(name, 0, "config-" + number), 0, 1, 0, name.startsWith("up"), null);
+      versions.add(InferredLayouts.createDeploy(versions, number, code, 0));
       List<Version> retained = VersionRules.expireConfigs(versions);
       versions.clear();
       versions.addAll(retained);
@@ -173,13 +210,14 @@ class VersionRulesTest {
 
   private void deploy(String... names) {
     for (String name : names) {
-      versions.add(VersionRules.createDeploy(versions, versions.size() + 1, createCode(name), 0));
+      versions.add(
+          InferredLayouts.createDeploy(versions, versions.size() + 1, createCode(name), 0));
     }
   }
 
-  private Optional<Version> rollBack(int targetNumber, boolean isForced) {
+  private Optional<Version> rollBack(int targetNumber) {
     Optional<Version> version =
-        VersionRules.createRollback(getModule(), versions.size() + 1, targetNumber, isForced, 0);
+        VersionRules.createRollback(getModule(), versions.size() + 1, targetNumber, 0);
     version.ifPresent(versions::add);
     return version;
   }

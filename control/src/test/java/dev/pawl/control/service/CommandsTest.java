@@ -1,5 +1,6 @@
 package dev.pawl.control.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -265,6 +266,31 @@ class CommandsTest {
     assertThat(List.of(rollBackFrom(3), rollBackFrom(3))).containsExactly(true, false);
   }
 
+  @Test
+  void forcedRollbackOfAnOlderClientIsRefused() {
+    List.of(10, 20).forEach(sizeBytes -> deploy("acme", "s", sizeBytes, false));
+    var request = new RollBackModule("acme", "s", "m", 0, /* isForced= */ true, 0);
+
+    assertThatThrownBy(
+            () -> new ModuleCommands(new Transaction(catalog), OPERATOR).rollBack(request, 0))
+        .hasMessageContaining("deploy a binary with a higher state_version");
+  }
+
+  @Test
+  void declarationNeedsClusterVersion4() {
+    setClusterVersion(3);
+    byte[] script = "export const stateVersion = 2; export function onMessage() {}".getBytes(UTF_8);
+    var request = new DeployModule("acme", "s", "m", script, false);
+    var valid =
+        new ValidModule(
+            new ModuleValidator.Source(script, ModuleCommands.getLatestLevel(catalog), new byte[0]),
+            new VersionRules.Code("a", 1, 0, 0, false));
+
+    assertThatThrownBy(
+            () -> new ModuleCommands(new Transaction(catalog), OPERATOR).deploy(request, valid, 0))
+        .hasMessageContaining("needs cluster version 4");
+  }
+
   /** Returns whether the rollback has changed the module. */
   private boolean rollBackFrom(int currentVersion) {
     var request = new RollBackModule("acme", "s", "m", 0, false, currentVersion);
@@ -287,7 +313,8 @@ class CommandsTest {
                 10,
                 1,
                 0,
-                false));
+                false,
+                null));
     commit(transaction -> new ModuleCommands(transaction, OPERATOR).deploy(rollout, valid, 0));
     var request = new SetModuleConfig("acme", "s", "m", config);
 
@@ -434,7 +461,7 @@ class CommandsTest {
     assertFails(ErrorCode.PERMISSION_DENIED, () -> new RemoveStream("acme", "s").authorize(reader));
     assertFails(
         ErrorCode.PERMISSION_DENIED,
-        () -> new RollBackModule("acme", "s", "m", 0, false).authorize(sender));
+        () -> new RollBackModule("acme", "s", "m", 0).authorize(sender));
     assertFails(
         ErrorCode.PERMISSION_DENIED,
         () -> new CreateToken("acme", Principal.Role.ADMIN, SECRET).authorize(reader));
@@ -489,7 +516,7 @@ class CommandsTest {
   }
 
   private ModuleDefinition rollBack(int version) {
-    var request = new RollBackModule("acme", "s", "m", version, false);
+    var request = new RollBackModule("acme", "s", "m", version);
     return commit(transaction -> new ModuleCommands(transaction, OPERATOR).rollBack(request, 0))
         .module();
   }

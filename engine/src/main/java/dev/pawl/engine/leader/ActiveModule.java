@@ -8,6 +8,7 @@ import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.InvalidModuleException;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,36 @@ final class ActiveModule {
                 .findVersion(version)
                 .filter(ModuleDefinition.Version::isExpired)
                 .isPresent());
+  }
+
+  /** Like {@link #findCode}, with the configuration of the retained {@code configVersion}. */
+  @Nullable GuestModule findCodeWithConfig(int version, int configVersion)
+      throws InvalidModuleException {
+    if (configVersion == version) {
+      return findCode(version);
+    }
+    return provider.findModuleWithConfig(
+        definition.getVersion(version).getCodeId(),
+        definition.getVersion(configVersion).getCodeId());
+  }
+
+  /** Returns null if the catalog no longer has the version's configuration. */
+  @Nullable String findConfigSha256(int version) {
+    return definition
+        .findVersion(version)
+        .filter(found -> !found.isExpired())
+        .map(ModuleDefinition.Version::configSha256)
+        .orElse(null);
+  }
+
+  /** Returns the last version up to {@code maxVersion} that had been deployed at a time. */
+  int findVersionAt(long timeMillis, int maxVersion) {
+    return definition.versions().reversed().stream()
+        .filter(
+            version -> version.number() <= maxVersion && version.deployedAtMillis() <= timeMillis)
+        .findFirst()
+        .orElse(definition.versions().getFirst())
+        .number();
   }
 
   ModuleDefinition getDefinition() {

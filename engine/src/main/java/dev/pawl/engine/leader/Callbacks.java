@@ -46,13 +46,6 @@ final class Callbacks {
    * omits them if {@link StorageQuotas#checkConversion} fails; no callback may run then.
    */
   Task.Progress prepare(ActiveStream stream, ActiveModule module, Slice key) {
-    return prepareBefore(stream, module, key, UpgradePlan.NONE_KEPT);
-  }
-
-  /**
-   * Like {@link #prepare}, but takes no step that a rollback to {@code firstKept} or later spares.
-   */
-  Task.Progress prepareBefore(ActiveStream stream, ActiveModule module, Slice key, int firstKept) {
     byte[] instance = instances.find(module.getId(), key);
     if (instance == null) {
       return Task.Progress.BLOCKED;
@@ -65,23 +58,21 @@ final class Callbacks {
     if (Instances.isEmpty(instance)) {
       // There is nothing to convert, and an on_upgrade that reads the state would trap.
       change(RecordType.ADOPT, stream, module, key, instance);
-      return prepareBefore(stream, module, key, firstKept);
+      return prepare(stream, module, key);
     }
     int resolvedVersion =
         LostVersions.resolveVersion(leader.state(), module.getDefinition(), version, targetVersion);
     if (resolvedVersion != version) {
       change(RecordType.ADOPT, stream, module, key, instance, resolvedVersion);
-      return prepareBefore(stream, module, key, firstKept);
+      return prepare(stream, module, key);
     }
-    switch (module
-        .getUpgradePlan(targetVersion)
-        .getNextStep(version, Instances.getAttemptedVersion(instance), firstKept)) {
+    switch (getNextStep(module, targetVersion, instance)) {
       case UpgradePlan.Stay _ -> {
         return awaitCode(module, version);
       }
       case UpgradePlan.Adopt(int next) ->
           change(RecordType.ADOPT, stream, module, key, instance, next);
-      case UpgradePlan.Convert(int next, int previous) -> {
+      case UpgradePlan.Convert(int next, int argument) -> {
         if (quotas.checkConversion(stream.tenant()) != null) {
           return awaitCode(module, version);
         } else if (module.findCode(next) == null || quotas.areQueuesExhausted(stream)) {
@@ -91,14 +82,14 @@ final class Callbacks {
             stream,
             module,
             next,
-            new Invocation().setEvent(Callback.UPGRADE, previous, key),
+            new Invocation().setEvent(Callback.UPGRADE, argument, key),
             execution -> logUpgrade(stream, execution));
         if (!leader.loop().scheduler().canRun(stream.tenant())) {
           return Task.Progress.YIELDED;
         }
       }
     }
-    return prepareBefore(stream, module, key, firstKept);
+    return prepare(stream, module, key);
   }
 
   /** Like {@link #prepare}, but throws rather than leave an instance unconverted. */
@@ -111,14 +102,19 @@ final class Callbacks {
       int version = getVersion(module, key, instance);
       int targetVersion = module.getTargetVersion(key);
       if (version != targetVersion
-          && module
-                  .getUpgradePlan(targetVersion)
-                  .getNextStep(version, Instances.getAttemptedVersion(instance))
-              instanceof UpgradePlan.Convert) {
+          && getNextStep(module, targetVersion, instance) instanceof UpgradePlan.Convert) {
         throw refusal.toException();
       }
     }
     return progress;
+  }
+
+  private UpgradePlan.Step getNextStep(ActiveModule module, int targetVersion, byte[] instance) {
+    int version = Instances.getModuleVersion(instance);
+    int layout = LostVersions.findLayout(leader.state(), module.getDefinition(), version);
+    return module
+        .getUpgradePlan(targetVersion)
+        .getNextStep(version, layout, Instances.getAttemptedVersion(instance));
   }
 
   private static Task.Progress awaitCode(ActiveModule module, int version) {
@@ -261,7 +257,8 @@ final class Callbacks {
     change(type, stream, module, key, instance, module.getTargetVersion(key));
   }
 
-  private void change(
+  /** Like the other {@code change}, but leaves the instance on {@code version}. */
+  void change(
       RecordType type,
       ActiveStream stream,
       ActiveModule module,

@@ -7,6 +7,7 @@ import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.sandbox.GuestModule;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs callbacks of {@link DetachedInstance}s in their tenant's turns, and charges the tenant. */
 record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule module) {
@@ -18,7 +19,16 @@ record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule module) {
       DetachedInstance instance,
       Invocation invocation,
       Consumer<DetachedInstance.Result> onFinished) {
-    GuestModule code = module.findCode(invocation.getModuleVersion());
+    return runCallback(
+        module.findCode(invocation.getModuleVersion()), instance, invocation, onFinished);
+  }
+
+  /** Like the other {@code runCallback}, with {@code code} in place of the invocation's version. */
+  Task.Progress runCallback(
+      @Nullable GuestModule code,
+      DetachedInstance instance,
+      Invocation invocation,
+      Consumer<DetachedInstance.Result> onFinished) {
     if (code == null) {
       return Task.Progress.BLOCKED;
     }

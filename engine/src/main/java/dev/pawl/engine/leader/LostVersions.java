@@ -8,6 +8,7 @@ import dev.pawl.engine.state.VersionLayouts;
 import dev.pawl.engine.state.VersionLayouts.VersionLayout;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,10 @@ final class LostVersions {
       if (stored != null) {
         layouts.add(stored);
       } else if (version != null) {
-        long binaryHash = computeBinaryHash(module.findVersion(version.layout()).orElse(version));
+        long binaryHash =
+            version.isLayoutInferred()
+                ? computeBinaryHash(module.findVersion(version.layout()).orElse(version))
+                : VersionLayout.NO_BINARY;
         layouts.add(new VersionLayout(count.getVersion(), version.layout(), binaryHash));
         isChanged = true;
       }
@@ -42,8 +47,23 @@ final class LostVersions {
   }
 
   /**
+   * Returns the layout of a version that an instance is on, also if it is lost, or else {@link
+   * VersionUsage#UNKNOWN_LAYOUT}.
+   */
+  static int findLayout(PartitionState state, ModuleDefinition module, int version) {
+    return module
+        .findVersion(version)
+        .map(Version::layout)
+        .or(
+            () ->
+                Optional.ofNullable(state.getVersionLayouts().findLayout(module.id(), version))
+                    .map(VersionLayout::layout))
+        .orElse(VersionUsage.UNKNOWN_LAYOUT);
+  }
+
+  /**
    * Returns a version that takes the states of a lost {@code version} unchanged, or else {@code
-   * version}. A layout that is lost too returns with the next deploy of its binary.
+   * version}. A layout that is lost too returns with the next binary that declares it.
    *
    * @param targetVersion the newest version to choose, unless only a later one has the layout
    */
@@ -92,9 +112,15 @@ final class LostVersions {
         resolvedVersions.getOrDefault(new ModuleVersion(moduleId, version), version);
   }
 
-  /** Release 0.1.0 gave some binaries two layouts, so a known layout must match by number too. */
+  /**
+   * An inferred layout gets a new number when its binary is deployed again. Release 0.1.0 gave some
+   * binaries two layouts, so a known one must match by number too.
+   */
   private static boolean hasLayout(ModuleDefinition module, Version version, VersionLayout lost) {
     boolean hasSameNumber = version.layout() == lost.layout();
+    if (!version.isLayoutInferred() || lost.binaryHash() == VersionLayout.NO_BINARY) {
+      return hasSameNumber;
+    }
     return module
         .findVersion(version.layout())
         .map(

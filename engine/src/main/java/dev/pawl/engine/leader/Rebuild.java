@@ -53,7 +53,7 @@ final class Rebuild {
   }
 
   private void startBatch() {
-    batch = new RebuildBatch(leader);
+    batch = new RebuildBatch(leader, request.config());
     String lastKey = token.lastKey();
     scan =
         new InstanceScan(
@@ -213,7 +213,8 @@ final class Rebuild {
   boolean isRequestedBy(RebuildInstances other) {
     return other.module().equals(request.module())
         && Objects.equals(other.key(), request.key())
-        && other.isDryRun() == request.isDryRun();
+        && other.isDryRun() == request.isDryRun()
+        && other.config() == request.config();
   }
 
   void onProposed(long index, byte[] entry) {

@@ -11,7 +11,10 @@ import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.InvalidModuleException;
 import java.util.LinkedHashMap;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
@@ -36,6 +39,7 @@ final class RebuildBatch {
   private static final int CATCH_UP_EVENTS_PER_OLD_EVENT = 4;
 
   private final LeaderContext leader;
+  private final RebuildConfig config;
   private final SequencedMap<String, RebuiltInstance> copiesByKey = new LinkedHashMap<>();
   private @Nullable PlannedCallback plannedCallback;
   private @Nullable RebuildHistory history;
@@ -49,13 +53,14 @@ final class RebuildBatch {
 
   private record PlannedCallback(RebuiltInstance copy, Invocation invocation) {}
 
-  RebuildBatch(LeaderContext leader) {
+  RebuildBatch(LeaderContext leader, RebuildConfig config) {
+    this.config = config;
     this.leader = leader;
   }
 
   /** Adds the next key, before the first {@link #catchUp}. */
   void addKey(String key, ActiveModule module) {
-    RebuiltInstance copy = new RebuiltInstance(key, module);
+    RebuiltInstance copy = new RebuiltInstance(key, module, config);
     copiesByKey.put(key, copy);
     sizeBytes += copy.getSizeBytes();
   }
@@ -152,8 +157,19 @@ final class RebuildBatch {
   private Task.Progress runCallback(PlannedCallback callback, Tenant tenant, ActiveModule module) {
     RebuiltInstance copy = callback.copy();
     int oldSizeBytes = copy.getSizeBytes();
+    GuestModule code;
+    try {
+      code =
+          module.findCodeWithConfig(
+              callback.invocation().getModuleVersion(), copy.getConfigVersion());
+    } catch (InvalidModuleException e) {
+      copy.onInvalidConfig(e);
+      planCallback(copy, module, oldSizeBytes);
+      return Task.Progress.YIELDED;
+    }
     return new DetachedRunner(leader.loop(), tenant, module)
         .runCallback(
+            code,
             copy.getInstance(),
             callback.invocation(),
             result -> {

@@ -2,8 +2,10 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
 import dev.pawl.protocol.PawlException;
@@ -62,9 +64,13 @@ final class RebuildRequests {
     if (request.key() != null) {
       instanceRequests.encodeKey(target, request.key());
     }
+    if (request.config() == RebuildConfig.RECORDED
+        && !leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.DECLARED_LAYOUTS)) {
+      throw RebuildConfig.createUnsupportedError();
+    }
     Function<ActiveStream, Task.Progress> step =
         request.pageToken().length == 0
-            ? stream -> issueToken(call, stream.getModule(request.module(), request.moduleId()))
+            ? stream -> issueToken(call, stream, request)
             : new PageRequest(call, request)::runStep;
     leader
         .waiting()
@@ -73,7 +79,8 @@ final class RebuildRequests {
   }
 
   /** The token pins the version, so a delayed request never rebuilds with a later one. */
-  private Task.Progress issueToken(Call call, ActiveModule module) {
+  private Task.Progress issueToken(Call call, ActiveStream stream, RebuildInstances request) {
+    ActiveModule module = stream.getModule(request.module(), request.moduleId());
     RebuildToken token =
         new RebuildToken(
             leader.loop().random().nextLong(),
@@ -81,7 +88,7 @@ final class RebuildRequests {
             module.getCurrentVersion(),
             leader.state().getPosition(),
             null);
-    call.replyAfterConfirmation(new RebuildPage(List.of(), token.encode()));
+    call.replyAfterConfirmation(new RebuildPage(List.of(), token.encode(), request.config()));
     return Task.Progress.DONE;
   }
 
@@ -189,7 +196,8 @@ final class RebuildRequests {
     }
 
     private Task.Progress reply(RebuildPage page) {
-      call.replyAfterConfirmation(page);
+      call.replyAfterConfirmation(
+          new RebuildPage(page.results(), page.nextPageToken(), request.config()));
       return Task.Progress.DONE;
     }
   }

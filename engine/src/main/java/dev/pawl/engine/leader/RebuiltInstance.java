@@ -15,9 +15,11 @@ import dev.pawl.engine.log.SplitMix;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.InvalidModuleException;
 import java.time.Instant;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class RebuiltInstance {
 
   private final String key;
   private final int version;
+  private final RebuildConfig config;
   private final RecordedTimers recordedTimers = new RecordedTimers();
   private @Nullable DetachedInstance instance;
   private @Nullable Failure failure;
@@ -40,6 +43,9 @@ final class RebuiltInstance {
 
   /** The version whose layout the state has. */
   private int stateVersion;
+
+  /** The version whose configuration the planned callback gets. */
+  private int configVersion;
 
   /** Of the last callback. */
   private long timeMillis;
@@ -52,7 +58,8 @@ final class RebuiltInstance {
   private long inputCount;
   private long skippedCount;
 
-  RebuiltInstance(String key, ActiveModule module) {
+  RebuiltInstance(String key, ActiveModule module, RebuildConfig config) {
+    this.config = config;
     this.key = key;
     version = getTargetVersion(module);
   }
@@ -120,7 +127,7 @@ final class RebuiltInstance {
     }
     Timer timer = findDueTimer();
     if (timer != null) {
-      return planFiring(timer);
+      return planFiring(timer, module);
     }
     HistoryEvent event = pendingEvent;
     pendingEvent = null;
@@ -133,7 +140,7 @@ final class RebuiltInstance {
     } else if (event != null) {
       recordedTimers.applyEvent(event);
     }
-    return event instanceof RecordedCallback callback ? planRepetition(callback) : null;
+    return event instanceof RecordedCallback callback ? planRepetition(callback, module) : null;
   }
 
   /** The search knows only the traps before it, so the copy may have fired a later one's timer. */
@@ -150,20 +157,22 @@ final class RebuiltInstance {
 
   /** A state that was put has the layout of the version that was current then. */
   private @Nullable Invocation planConversion(ActiveModule module) {
+    UpgradePlan plan = module.getUpgradePlan(version);
     UpgradePlan.Step step =
         module.hasVersion(stateVersion)
-            ? module.getUpgradePlan(version).getNextStep(stateVersion, stateVersion)
+            ? plan.getNextStep(stateVersion, plan.getLayout(stateVersion), stateVersion)
             : new UpgradePlan.Stay();
     switch (step) {
       case UpgradePlan.Stay _ ->
           refuse(
               ErrorCode.HISTORY_EXPIRED,
-              "the instance starts from a put, and no retained on_upgrade converts version %d to version %d"
+              "the instance starts from a put, and no on_upgrade converts the layout of version %d to that of version %d"
                   .formatted(stateVersion, version));
       case UpgradePlan.Adopt(int next) -> stateVersion = next;
-      case UpgradePlan.Convert(int next, int previous) -> {
+      case UpgradePlan.Convert(int next, int argument) -> {
         stateVersion = next;
-        return createInvocation(Callback.UPGRADE, previous);
+        configVersion = next;
+        return createInvocation(Callback.UPGRADE, argument);
       }
     }
     return pollCallback(module);
@@ -180,7 +189,7 @@ final class RebuiltInstance {
     return Math.max(timer.deadlineMillis(), timeMillis + 1);
   }
 
-  private @Nullable Invocation planFiring(Timer timer) {
+  private @Nullable Invocation planFiring(Timer timer, ActiveModule module) {
     if (++unrecordedFiringCount > MAX_UNRECORDED_FIRING_COUNT) {
       refuse(
           ErrorCode.TOO_LARGE,
@@ -189,7 +198,9 @@ final class RebuiltInstance {
       return null;
     }
     timeMillis = getFiringMillis(timer);
-    return createInvocation(Callback.TIMER, timer.id());
+    return selectConfig(module, module.findVersionAt(timeMillis, version))
+        ? createInvocation(Callback.TIMER, timer.id())
+        : null;
   }
 
   private Invocation createInvocation(Callback callback, int argument) {
@@ -199,7 +210,7 @@ final class RebuiltInstance {
   }
 
   /** A recorded firing consumes the copy's timer if that is due, or if the firing trapped. */
-  private @Nullable Invocation planRepetition(RecordedCallback recorded) {
+  private @Nullable Invocation planRepetition(RecordedCallback recorded, ActiveModule module) {
     Invocation invocation = recorded.invocation();
     if (invocation.getCallback() == Callback.UPGRADE) {
       return null; // The copy has had the layout of its version from the start.
@@ -214,8 +225,47 @@ final class RebuiltInstance {
     inputCount++;
     timeMillis = invocation.getTimeMillis();
     byte[] seed = invocation.getRecordedSeed();
-    return invocation.setRecordedValues(
-        version, timeMillis, seed.length == 0 ? deriveSeed() : seed);
+    return selectConfig(module, invocation.getModuleVersion())
+        ? invocation.setRecordedValues(version, timeMillis, seed.length == 0 ? deriveSeed() : seed)
+        : null;
+  }
+
+  /**
+   * Chooses the configuration of a callback that ran, or would have, on {@code recordedVersion}.
+   * Returns false if it has refused the instance.
+   */
+  private boolean selectConfig(ActiveModule module, int recordedVersion) {
+    configVersion = version;
+    if (config == RebuildConfig.CURRENT || recordedVersion == version) {
+      return true;
+    }
+    String recordedSha256 = module.findConfigSha256(recordedVersion);
+    if (recordedSha256 != null && recordedSha256.equals(module.findConfigSha256(version))) {
+      return true;
+    } else if (config == RebuildConfig.UNSPECIFIED) {
+      refuse(
+          ErrorCode.CONFIRMATION_REQUIRED,
+          "the instance ran on version %d, whose configuration %s; choose --config recorded or --config current"
+              .formatted(
+                  recordedVersion,
+                  recordedSha256 == null
+                      ? "is no longer retained"
+                      : "differs from that of version " + version));
+    } else if (recordedSha256 == null) {
+      refuse(
+          ErrorCode.HISTORY_EXPIRED,
+          "the instance ran on version %d, whose configuration is no longer retained"
+              .formatted(recordedVersion));
+    }
+    configVersion = recordedVersion;
+    return failure == null;
+  }
+
+  void onInvalidConfig(InvalidModuleException error) {
+    refuse(
+        ErrorCode.INVALID_MODULE,
+        "version %d does not load with the configuration of version %d: %s"
+            .formatted(version, configVersion, error.getMessage()));
   }
 
   /** A callback that drew no random value has no recorded seed. Every rebuild derives the same. */
@@ -274,6 +324,10 @@ final class RebuiltInstance {
 
   Slice encodeKey() {
     return Slice.of(key.getBytes(UTF_8));
+  }
+
+  int getConfigVersion() {
+    return configVersion;
   }
 
   int getVersion() {

@@ -33,6 +33,7 @@ import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.ListPipelines;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
+import dev.pawl.protocol.PartitionRequest.MigrateInstances;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.PauseForwarding;
@@ -165,6 +166,12 @@ final class RequestRouter {
               call,
               authorize(call, request.streamId()),
               new InstanceListing(leader, callbacks, call, request)::runStep);
+      case MigrateInstances request ->
+          RequestTask.submit(
+              leader,
+              call,
+              authorize(call, request.streamId()),
+              new InstanceMigration(leader, callbacks, call, request)::runStep);
       case RetireVersions request ->
           RequestTask.submit(
               leader,

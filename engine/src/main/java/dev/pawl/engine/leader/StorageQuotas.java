@@ -441,8 +441,7 @@ final class StorageQuotas {
 
   private static boolean isWithdrawn(ActiveModule module, Slice key, int version) {
     int targetVersion = module.getTargetVersion(key);
-    return version != targetVersion
-        && module.getUpgradePlan(targetVersion).countInstancesLeftBehind(version, 1, 0) > 0;
+    return version != targetVersion && module.getUpgradePlan(targetVersion).isWithdrawn(version);
   }
 
   /**

@@ -2,23 +2,16 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.function.Predicate;
-import org.agrona.collections.Int2IntHashMap;
-import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The steps that take an instance from its version toward a module's current one.
- *
- * <p>Layouts form a tree: the parent of one is the layout that was current before it was
- * introduced. The <em>lineage</em> is the path from the root to the current layout, and any other
- * layout was <em>withdrawn</em> by a rollback. Only the lineage's {@code on_upgrade}s run, and each
- * raises a state's layout. So none runs twice on a state, unless a forced rollback intervenes.
+ * The steps that take an instance from its version to a module's current one. It passes to the last
+ * version of its layout. If that is not the current one, and the current one accepts the layout,
+ * its {@code on_upgrade} then converts the state in one step.
  */
 final class UpgradePlan {
   /** What an instance does next. */
@@ -30,53 +23,37 @@ final class UpgradePlan {
   /** The state passes to another version unchanged, with no callback. */
   record Adopt(int version) implements Step {}
 
-  /** The state passes through the {@code on_upgrade} of a version. */
-  record Convert(int version, int previousVersion) implements Step {}
+  /** The state passes through the {@code on_upgrade} of a version, which gets {@code argument}. */
+  record Convert(int version, int argument) implements Step {}
 
-  private record Origin(int version, int attemptedVersion, int firstKept) {}
+  private record Origin(int version, int layout, int attemptedVersion) {}
 
-  /** As {@code firstKept}, permits every step. */
-  static final int NONE_KEPT = Integer.MAX_VALUE;
-
-  private static final int NO_LAYOUT = 0;
   private static final int MAX_CACHED_STEP_COUNT = 64;
 
   private final ModuleDefinition module;
-  private final Int2IntHashMap parentsByLayout = new Int2IntHashMap(NO_LAYOUT);
-  private final NavigableSet<Integer> lineage;
+  private final Version current;
+  private final @Nullable InferredUpgrades inferredUpgrades;
   private final Map<Origin, Step> stepsByOrigin = new HashMap<>();
 
   UpgradePlan(ModuleDefinition module) {
     this.module = module;
-    List<Version> versions = module.versions();
-    for (int index = 1; index < versions.size(); index++) {
-      if (versions.get(index).startsLayout()) {
-        parentsByLayout.put(versions.get(index).layout(), versions.get(index - 1).layout());
-      }
-    }
-    lineage = listLineage(module.getCurrentVersion().layout());
+    current = module.getCurrentVersion();
+    inferredUpgrades = current.isLayoutInferred() ? new InferredUpgrades(module) : null;
   }
 
   /**
    * Returns the next step of an instance on {@code version}.
    *
+   * @param layout the result of {@link LostVersions#findLayout}
    * @param attemptedVersion the last version whose {@code on_upgrade} trapped on the instance, or
    *     else {@code version}
    */
-  Step getNextStep(int version, int attemptedVersion) {
-    return getNextStep(version, attemptedVersion, NONE_KEPT);
-  }
-
-  /**
-   * Like {@link #getNextStep(int, int)}, but makes no change of layout that is due to a version
-   * from {@code firstKept} on, so that a rollback of that version finds the instance unchanged.
-   */
-  Step getNextStep(int version, int attemptedVersion, int firstKept) {
+  Step getNextStep(int version, int layout, int attemptedVersion) {
     if (stepsByOrigin.size() == MAX_CACHED_STEP_COUNT) {
       stepsByOrigin.clear();
     }
     return stepsByOrigin.computeIfAbsent(
-        new Origin(version, attemptedVersion, firstKept), this::planStep);
+        new Origin(version, layout, attemptedVersion), this::planStep);
   }
 
   /**
@@ -85,116 +62,46 @@ final class UpgradePlan {
    *
    * @param failedCount those of the {@code instanceCount} on which an {@code on_upgrade} trapped
    */
-  long countInstancesLeftBehind(int version, long instanceCount, long failedCount) {
-    int layout = getLayout(version);
-    if (lineage.contains(layout)) {
-      return layout == lineage.last() ? 0 : failedCount;
+  long countInstancesLeftBehind(int version, int layout, long instanceCount, long failedCount) {
+    if (inferredUpgrades != null) {
+      return inferredUpgrades.countInstancesLeftBehind(version, instanceCount, failedCount);
+    } else if (layout == current.layout()) {
+      return 0;
     }
-    return findForcedRollback(layout)
-        .map(forced -> countInstancesLeftBehind(forced.number(), instanceCount, 0))
-        .orElse(instanceCount);
+    return current.acceptsLayout(layout) ? failedCount : instanceCount;
+  }
+
+  /** Returns whether the current version takes no instance that is on {@code version}. */
+  boolean isWithdrawn(int version) {
+    return countInstancesLeftBehind(version, getLayout(version), 1, 0) > 0;
   }
 
   private Step planStep(Origin origin) {
-    int layout = getLayout(origin.version());
-    Optional<Version> forced =
-        lineage.contains(layout) ? Optional.empty() : findForcedRollback(layout);
-    boolean isForcedLater = forced.isPresent() && forced.get().number() >= origin.firstKept();
-    // Also in a withdrawn layout, an idle instance must not run a binary that was replaced.
+    // Also when it is left behind, an idle instance must not run a binary that was replaced.
     Optional<Version> adopter =
-        forced
-            .filter(_ -> !isForcedLater)
-            .or(() -> findNewest(version -> version.layout() == layout));
+        Optional.ofNullable(inferredUpgrades)
+            .flatMap(upgrades -> upgrades.findForcedRollback(origin.version()))
+            .or(() -> findLastOfLayout(origin.version()));
     if (adopter.isPresent() && adopter.get().getLastNumber() != origin.version()) {
       return new Adopt(adopter.get().getLastNumber());
+    } else if (inferredUpgrades != null) {
+      return inferredUpgrades.planConversion(origin.version(), origin.attemptedVersion());
     }
-    if (isLost(origin.version())) {
-      return new Stay();
-    }
-    NavigableSet<Integer> attemptedLayouts = listLineage(getLayout(origin.attemptedVersion()));
-    for (int next : lineage.tailSet(layout, false)) {
-      if (!attemptedLayouts.contains(next)) {
-        return !isForcedLater && isInEveryLineageSince(next, getPreviousNumber(origin.firstKept()))
-            ? planConversion(origin.version(), layout, next)
-            : new Stay();
-      }
-    }
-    return new Stay();
+    return origin.layout() != current.layout()
+            && current.acceptsLayout(origin.layout())
+            && origin.attemptedVersion() != current.number()
+        ? new Convert(current.number(), origin.layout())
+        : new Stay();
   }
 
-  /** Only a rebuild's copy can be so old that its conversion has expired. */
-  private Step planConversion(int originVersion, int layout, int nextLayout) {
-    String sha256 = module.findVersion(nextLayout).map(Version::sha256).orElse(null);
-    int previousVersion =
-        findNewest(version -> version.layout() == layout && version.number() < nextLayout)
-            .map(Version::getLastNumber)
-            .orElse(originVersion);
-    Version converter =
-        findNewest(version -> version.layout() == nextLayout && version.sha256().equals(sha256))
-            .orElse(null);
-    return converter == null || converter.isExpired()
-        ? new Stay()
-        : new Convert(converter.number(), previousVersion);
-  }
-
-  /** Returns the last number below {@code number} that no accepted loss has skipped. */
-  private int getPreviousNumber(int number) {
-    return findNewest(version -> version.number() < number)
-        .map(version -> Math.min(version.getLastNumber(), number - 1))
-        .orElse(number - 1);
-  }
-
-  private boolean isInEveryLineageSince(int layout, int firstNumber) {
-    return layout <= firstNumber
-        && module.versions().stream()
-            .filter(version -> version.getLastNumber() >= firstNumber)
-            .allMatch(version -> listLineage(version.layout()).contains(layout));
-  }
-
-  /** A version that the catalog has lost counts as a withdrawn layout of its own. */
+  /** Returns {@link VersionUsage#UNKNOWN_LAYOUT} for a version that the catalog has lost. */
   int getLayout(int version) {
-    return module.findVersion(version).map(Version::layout).orElse(version);
+    return module.findVersion(version).map(Version::layout).orElse(VersionUsage.UNKNOWN_LAYOUT);
   }
 
-  /**
-   * Returns whether an accepted loss has undone the deploy of {@code version}. Its binary is
-   * unknown, so any later {@code on_upgrade} may be the one that has converted its states already.
-   */
-  private boolean isLost(int version) {
-    return version > module.versions().getFirst().number() && module.findVersion(version).isEmpty();
-  }
-
-  /**
-   * Finds the first forced rollback to an older layout since {@code layout} was last withdrawn. A
-   * lost version takes one to any layout.
-   */
-  private Optional<Version> findForcedRollback(int layout) {
-    IntHashSet descendants = new IntHashSet();
-    Optional<Version> forced = Optional.empty();
-    for (Version version : module.versions()) {
-      if (version.layout() == layout
-          || descendants.contains(parentsByLayout.get(version.layout()))) {
-        descendants.add(version.layout());
-        forced = Optional.empty();
-      } else if (forced.isEmpty()
-          && version.isForced()
-          && (version.layout() < layout || isLost(layout))
-          && layout < version.number()) {
-        forced = Optional.of(version);
-      }
-    }
-    return forced;
-  }
-
-  private NavigableSet<Integer> listLineage(int lastLayout) {
-    NavigableSet<Integer> layouts = new TreeSet<>();
-    for (int layout = lastLayout; layout != NO_LAYOUT; layout = parentsByLayout.get(layout)) {
-      layouts.add(layout);
-    }
-    return layouts;
-  }
-
-  private Optional<Version> findNewest(Predicate<Version> filter) {
-    return module.versions().reversed().stream().filter(filter).findFirst();
+  /** Finds the last version that has the layout of {@code version}, unless that one is lost. */
+  Optional<Version> findLastOfLayout(int version) {
+    int layout = getLayout(version);
+    return module.versions().reversed().stream().filter(it -> it.layout() == layout).findFirst();
   }
 }

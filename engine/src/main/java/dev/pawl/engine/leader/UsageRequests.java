@@ -111,7 +111,7 @@ final class UsageRequests {
     return new ModuleUsage(
         module.getId(),
         leader.state().getVersionCounts().listCounts(module.getId()).stream()
-            .map(count -> new VersionUsage(count.getVersion(), count.getInstanceCount()))
+            .map(count -> describeVersion(module, count))
             .toList(),
         leader.state().getRolloutTotals().getCounts(module.getId()),
         quotas.areDeadLettersExcessive(stream.tenant(), module));
@@ -134,19 +134,24 @@ final class UsageRequests {
     for (ActiveModule module : leader.loop().directory().get(streamId).modules()) {
       for (VersionCounts.Count count :
           leader.state().getVersionCounts().listCounts(module.getId())) {
-        int version =
-            LostVersions.resolveVersion(
-                leader.state(),
-                module.getDefinition(),
-                count.getVersion(),
-                module.getCurrentVersion());
-        total +=
-            module
-                .getUpgradePlan()
-                .countInstancesLeftBehind(
-                    version, count.getInstanceCount(), count.getFailedCount());
+        total += describeVersion(module, count).leftBehindCount();
       }
     }
     return total;
+  }
+
+  private VersionUsage describeVersion(ActiveModule module, VersionCounts.Count count) {
+    int version =
+        LostVersions.resolveVersion(
+            leader.state(), module.getDefinition(), count.getVersion(), module.getCurrentVersion());
+    int layout = LostVersions.findLayout(leader.state(), module.getDefinition(), version);
+    return new VersionUsage(
+        count.getVersion(),
+        count.getInstanceCount(),
+        layout,
+        module
+            .getUpgradePlan()
+            .countInstancesLeftBehind(
+                version, layout, count.getInstanceCount(), count.getFailedCount()));
   }
 }

@@ -1,10 +1,13 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.VersionCounts;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
 import dev.pawl.protocol.PartitionRequest.VersionsInUse;
 import dev.pawl.protocol.PawlException;
@@ -39,31 +42,45 @@ final class VersionRetirement {
         leader.state().getVersionCounts().listCounts(module.getId()).stream()
             .map(VersionCounts.Count::getVersion)
             .toList();
-    boolean hasMovableInstance = numbers.stream().anyMatch(number -> canLeave(module, number));
+    boolean hasMovableInstance =
+        numbers.stream().anyMatch(number -> getSuccessor(module, number) != number);
     if (!hasMovableInstance || scan.isAtEndOfBatch()) {
       call.replyAfterConfirmation(
           new VersionsInUse(numbers, hasMovableInstance ? scan.createToken() : Bytes.EMPTY));
       return Task.Progress.DONE;
     }
     return leader.canRunCallbacks()
-        ? scan.runStep(module.getId(), key -> convert(stream, module, key))
+        ? scan.runStep(module.getId(), key -> moveInstance(stream, module, key))
         : Task.Progress.BLOCKED;
   }
 
-  private boolean canLeave(ActiveModule module, int version) {
+  /** Returns the version to which an idle instance passes unchanged, which may be its own. */
+  private int getSuccessor(ActiveModule module, int version) {
     int resolvedVersion =
         LostVersions.resolveVersion(
             leader.state(), module.getDefinition(), version, module.getCurrentVersion());
-    if (resolvedVersion != version) {
-      return true;
+    if (resolvedVersion != version || version >= request.firstKept()) {
+      return resolvedVersion;
     }
-    return version < request.firstKept()
-        && !(module.getUpgradePlan().getNextStep(version, version, request.firstKept())
-            instanceof UpgradePlan.Stay);
+    return module
+        .getUpgradePlan()
+        .findLastOfLayout(version)
+        .map(Version::getLastNumber)
+        .orElse(version);
   }
 
-  private Task.Progress convert(ActiveStream stream, ActiveModule module, Slice key) {
+  private Task.Progress moveInstance(ActiveStream stream, ActiveModule module, Slice key) {
     leader.loop().scheduler().chargeFuel(stream.tenant(), FUEL_PER_INSTANCE);
-    return callbacks.prepareBefore(stream, module, key, request.firstKept());
+    byte[] instance = leader.state().getInstances().find(module.getId(), key);
+    if (instance == null) {
+      return Task.Progress.BLOCKED;
+    } else if (Instances.exists(instance)) {
+      int version = Instances.getModuleVersion(instance);
+      int successor = getSuccessor(module, version);
+      if (successor != version) {
+        callbacks.change(RecordType.ADOPT, stream, module, key, instance, successor);
+      }
+    }
+    return Task.Progress.DONE;
   }
 }

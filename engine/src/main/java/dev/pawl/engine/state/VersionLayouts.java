@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class VersionLayouts implements RowKind {
-  /** {@code binaryHash} identifies the binary that introduced {@code layout}. */
-  public record VersionLayout(int version, int layout, long binaryHash) {}
+  /** {@code binaryHash} identifies the binary that introduced an inferred {@code layout}. */
+  public record VersionLayout(int version, int layout, long binaryHash) {
+    /** The {@code binaryHash} of a layout that its number alone identifies. */
+    public static final long NO_BINARY = 0;
+  }
 
   private final Int2ObjectHashMap<byte[]> rowsByModuleId = new Int2ObjectHashMap<>();
   private final IntHashSet changedModuleIds = new IntHashSet();

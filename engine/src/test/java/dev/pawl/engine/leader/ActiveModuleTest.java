@@ -33,7 +33,7 @@ class ActiveModuleTest {
     ActiveModule module =
         new ActiveModule(_ -> null, new ModuleDefinition(5, "m", versions, rollout));
 
-    assertThat(module.getUpgradePlan(2).getNextStep(1, 1)).isEqualTo(new UpgradePlan.Adopt(2));
+    assertThat(module.getUpgradePlan(2).getNextStep(1, 1, 1)).isEqualTo(new UpgradePlan.Adopt(2));
   }
 
   /** Version 3 withdrew layout 2, version 4 is lost, and version 5 returned to layout 2. */

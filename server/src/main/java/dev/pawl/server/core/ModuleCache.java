@@ -63,6 +63,10 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     final byte[] wasm;
     final byte[] config;
     final Set<Integer> userTenantIds = new HashSet<>();
+
+    /** This binary with the configurations that rebuilds have asked for, while it is active. */
+    final Map<CodeId, Reference> variantsByCode = new HashMap<>(0);
+
     int referenceCount;
     int activeReferenceCount;
 
@@ -73,7 +77,8 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     volatile @Nullable GuestModule module;
     @Nullable CompletableFuture<@Nullable Void> loadEnd;
     boolean isRequested;
-    boolean isInvalid;
+    boolean isVariant;
+    @Nullable InvalidModuleException loadError;
 
     Slot(CodeId code, int tenantId, byte[] wasm, byte[] config, int imageBytes) {
       this.code = code;
@@ -119,6 +124,25 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
       requestLoad(slot);
     }
     return module;
+  }
+
+  @Override
+  public synchronized @Nullable GuestModule findModuleWithConfig(CodeId code, CodeId configSource)
+      throws InvalidModuleException {
+    Slot base = slotsByCode.get(code);
+    Slot source = slotsByCode.get(configSource);
+    if (base == null || base.activeReferenceCount == 0 || source == null) {
+      return null; // The caller has yet to see a newer catalog.
+    }
+    CodeId variantCode = code.withConfigOf(configSource);
+    Slot variant = getOrCreateSlot(base.tenantId, variantCode, base.wasm, source.config, 0);
+    variant.isVariant |= variant.referenceCount == 0;
+    base.variantsByCode.computeIfAbsent(
+        variantCode, _ -> addReference(variant, /* isActive= */ false));
+    if (variant.loadError != null) {
+      throw variant.loadError;
+    }
+    return findModule(variantCode);
   }
 
   @Override
@@ -255,6 +279,8 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     Slot slot = reference.slot();
     if (reference.isActive() && --slot.activeReferenceCount == 0) {
       unload(slot);
+      slot.variantsByCode.values().forEach(this::release);
+      slot.variantsByCode.clear();
     }
     if (--slot.referenceCount == 0) {
       unload(slot);
@@ -289,7 +315,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
 
   /** Returns null if the slot needs no further load. */
   private @Nullable CompletableFuture<@Nullable Void> startLoad(Slot slot) {
-    if (slot.module != null || slot.loadEnd != null || slot.isInvalid) {
+    if (slot.module != null || slot.loadEnd != null || slot.loadError != null) {
       return null;
     }
     CompletableFuture<@Nullable Void> loadEnd = new CompletableFuture<>();
@@ -311,16 +337,19 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
       }
     }
     GuestModule module = null;
+    InvalidModuleException error = null;
     try {
       module = runtime.load(slot.wasm, LEVELS[slot.code.executionLevel()], slot.config);
     } catch (InvalidModuleException e) {
-      LOG.error("This build refuses deployed module {}, so its messages wait", slot.code, e);
+      error = e;
     }
     synchronized (this) {
       slot.loadEnd = null;
-      slot.isInvalid = module == null;
+      slot.loadError = error;
       if (module != null) {
         storeModule(slot, module);
+      } else if (!slot.isVariant) {
+        LOG.error("This build refuses deployed module {}, so its messages wait", slot.code, error);
       }
     }
   }

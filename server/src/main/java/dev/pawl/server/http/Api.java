@@ -240,7 +240,6 @@ final class Api {
                     MODULE + "/rollback",
                     bindAdmin(CatalogEndpoints::rollBackModule),
                     "version",
-                    "force",
                     "change_id")
                 .allowRepeatIf(hasParameter("version")),
             Route.of(
@@ -254,7 +253,6 @@ final class Api {
                     "POST",
                     MODULE + "/abort",
                     bindAdmin(CatalogEndpoints::abortRollout),
-                    "force",
                     "change_id")
                 .allowRepeat(),
             Route.of(
@@ -298,6 +296,8 @@ final class Api {
             Route.of("PATCH", "/v1/quotas", bindAdmin(QuotaEndpoints::changeDefaultQuotas))
                 .withInputs(BODY)
                 .allowRepeat(),
+            Route.of("POST", MODULE + "/migrate", bindAdmin(InstanceEndpoints::migrateInstances))
+                .allowRepeat(),
             Route.of("POST", MODULE + "/evict", bindAdmin(InstanceEndpoints::evictInstances))
                 .allowRepeat(),
             Route.of("POST", INSTANCE + "/evict", bindAdmin(InstanceEndpoints::evictInstance))
@@ -306,13 +306,15 @@ final class Api {
                     "POST",
                     MODULE + "/rebuild",
                     bindAdmin(InstanceEndpoints::rebuildInstances),
-                    "dry_run")
+                    "dry_run",
+                    "config")
                 .allowRepeat(),
             Route.of(
                     "POST",
                     INSTANCE + "/rebuild",
                     bindAdmin(InstanceEndpoints::rebuildInstance),
-                    "dry_run")
+                    "dry_run",
+                    "config")
                 .allowRepeat(),
             Route.of(
                 "GET",

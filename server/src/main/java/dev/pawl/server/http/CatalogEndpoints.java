@@ -145,9 +145,8 @@ final class CatalogEndpoints {
 
   static FullHttpResponse abortRollout(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
-    boolean isForced = exchange.getBooleanParameter("force", false);
-    return describeDeployment(
-        admin.abortRollout(path.tenant(), path.stream(), path.module(), isForced));
+
+    return describeDeployment(admin.abortRollout(path.tenant(), path.stream(), path.module()));
   }
 
   static FullHttpResponse getModuleStats(Exchange exchange, Admin admin) throws IOException {
@@ -176,8 +175,7 @@ final class CatalogEndpoints {
             path.tenant(),
             path.stream(),
             path.module(),
-            getPositiveParameter(exchange, "version", 0),
-            exchange.getBooleanParameter("force", false)));
+            getPositiveParameter(exchange, "version", 0)));
   }
 
   private static int getPositiveParameter(Exchange exchange, String name, int defaultValue) {

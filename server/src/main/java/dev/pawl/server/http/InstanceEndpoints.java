@@ -8,6 +8,7 @@ import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
@@ -127,6 +128,13 @@ final class InstanceEndpoints {
     return Responses.createEmpty();
   }
 
+  static FullHttpResponse migrateInstances(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    return Responses.createJson(
+        Rows.describeMigration(
+            admin.migrateInstances(path.tenant(), path.stream(), path.module())));
+  }
+
   static FullHttpResponse evictInstances(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     return Responses.createJson(
@@ -154,7 +162,12 @@ final class InstanceEndpoints {
     return Responses.createJson(
         Rows.describeRebuilt(
             admin.rebuildInstance(
-                path.tenant(), path.stream(), path.module(), key, isDryRun(exchange))));
+                path.tenant(),
+                path.stream(),
+                path.module(),
+                key,
+                isDryRun(exchange),
+                getConfig(exchange))));
   }
 
   static FullHttpResponse rebuildInstances(Exchange exchange, Admin admin) throws IOException {
@@ -179,11 +192,21 @@ final class InstanceEndpoints {
         };
     RebuildSummary summary =
         admin.rebuildInstances(
-            path.tenant(), path.stream(), path.module(), isDryRun(exchange), listResult);
+            path.tenant(),
+            path.stream(),
+            path.module(),
+            isDryRun(exchange),
+            getConfig(exchange),
+            listResult);
     return Responses.createJson(
         Rows.describeRebuildSummary(summary)
             .add("changed_keys", changedKeys)
             .add("failures", failures));
+  }
+
+  private static RebuildConfig getConfig(Exchange exchange) {
+    return RebuildConfig.parse(exchange.findQueryParameter("config"))
+        .orElseThrow(() -> Problems.createInvalidArgument("config must be recorded or current"));
   }
 
   private static boolean isDryRun(Exchange exchange) {

@@ -13,6 +13,7 @@ import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.MigrationCounts;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
@@ -67,6 +68,7 @@ public final class Rows {
         .add("size_bytes", version.sizeBytes())
         .addTime("deployed_at", version.deployedAtMillis())
         .add("layout", version.layout())
+        .add("oldest_layout", version.isLayoutInferred() ? null : version.oldestLayout())
         .add("rollback_to", version.isRollback() ? version.restoredNumber() : null)
         .add("config_bytes", version.isExpired() ? null : version.configBytes())
         .add("sha256", version.sha256());
@@ -77,6 +79,13 @@ public final class Rows {
     Rollout rollout = module.findCurrentRollout();
     return describeVersion(module.getCurrentVersion())
         .add("rollout", rollout == null ? null : describeRollout(rollout));
+  }
+
+  public static Row describeMigration(MigrationCounts counts) {
+    return new Row()
+        .add("converted_count", counts.convertedCount())
+        .add("failed_count", counts.failedCount())
+        .add("left_behind_count", counts.leftBehindCount());
   }
 
   public static Row describeRollout(Rollout rollout) {

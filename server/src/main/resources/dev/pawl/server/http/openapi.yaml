@@ -516,11 +516,10 @@ paths:
       operationId: rollBackModule
       x-commands: [module rollback]
       summary: Returns to an earlier version's binary and configuration, as a new version. A repeat changes nothing.
-      description: Without `force`, an instance that a later layout converted or created stays on the last version of that layout.
+      description: An instance whose layout the restored version does not accept stays on the last version of its layout.
       parameters:
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
         - { name: version, in: query, schema: { type: integer, minimum: 1 }, description: "By default, the version before the last deploy or change of configuration." }
-        - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have a later layout, with their state unchanged." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -566,7 +565,6 @@ paths:
       x-commands: [module abort]
       summary: Ends a rollout with a rollback to its previous version. A repeat changes nothing.
       parameters:
-        - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have the new version's layout, with their state unchanged." }
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
@@ -594,6 +592,18 @@ paths:
       summary: Lists a module's versions since its last reset. A dropped one can stand for the following ones too.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/VersionList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/migrate:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: migrateInstances
+      x-commands: [module migrate]
+      summary: Converts every instance that does not have the layout that its key runs. One that cannot be converted is counted, and does not stop the others.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Migration" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/evict:
     parameters:
@@ -629,6 +639,7 @@ paths:
       summary: Rebuilds every instance of a module. One that cannot be rebuilt is counted, and does not stop the others.
       parameters:
         - { name: dry_run, in: query, schema: { type: boolean, default: false }, description: "Reports what would change, and replaces nothing." }
+        - { name: config, in: query, schema: { type: string, enum: [recorded, current] }, description: "Runs each input with the configuration that it had, or with the current one. Without it, an instance for which they differ fails with CONFIRMATION_REQUIRED." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RebuildSummary" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -644,6 +655,7 @@ paths:
       summary: Runs an instance's retained inputs through the current version, and replaces its state and timers with the result.
       parameters:
         - { name: dry_run, in: query, schema: { type: boolean, default: false }, description: "Reports what would change, and replaces nothing." }
+        - { name: config, in: query, schema: { type: string, enum: [recorded, current] }, description: "Runs each input with the configuration that it had, or with the current one. Without it, an instance for which they differ fails with CONFIRMATION_REQUIRED." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RebuiltInstance" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1019,14 +1031,15 @@ components:
         secret: { type: string }
     Module:
       type: object
-      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to, config_bytes]
+      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, oldest_layout, rollback_to, config_bytes]
       properties:
         name: { type: string }
         version: { type: integer, format: int64 }
         sha256: { type: string }
         size_bytes: { type: integer, format: int64 }
         deployed_at_millis: { type: integer, format: int64 }
-        layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
+        layout: { type: integer, format: int64, description: "The form of the state: the binary's state_version, or else its predecessor's layout." }
+        oldest_layout: { type: [integer, "null"], format: int64, description: "The oldest layout that the version accepts. Null for a binary that was deployed before cluster version 4." }
         rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
         config_bytes: { type: [integer, "null"], format: int64, description: "Null for a version that has been dropped or has expired." }
         rollout: { $ref: "#/components/schemas/Rollout" }
@@ -1059,14 +1072,15 @@ components:
         fuel_per_callback: { type: [integer, "null"], format: int64 }
     Deployment:
       type: object
-      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to, config_bytes, changed]
+      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, oldest_layout, rollback_to, config_bytes, changed]
       properties:
         name: { type: string }
         version: { type: integer, format: int64 }
         sha256: { type: string }
         size_bytes: { type: integer, format: int64 }
         deployed_at_millis: { type: integer, format: int64 }
-        layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
+        layout: { type: integer, format: int64, description: "The form of the state: the binary's state_version, or else its predecessor's layout." }
+        oldest_layout: { type: [integer, "null"], format: int64, description: "The oldest layout that the version accepts. Null for a binary that was deployed before cluster version 4." }
         rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
         config_bytes: { type: integer, format: int64 }
         rollout: { $ref: "#/components/schemas/Rollout" }
@@ -1181,6 +1195,13 @@ components:
       required: [versions]
       properties:
         versions: { type: array, items: { $ref: "#/components/schemas/Module" } }
+    Migration:
+      type: object
+      required: [converted_count, failed_count, left_behind_count]
+      properties:
+        converted_count: { type: integer, format: int64 }
+        failed_count: { type: integer, format: int64, description: "The instances on which on_upgrade has trapped, now or earlier." }
+        left_behind_count: { type: integer, format: int64, description: "The instances whose layout the version that their key runs does not accept." }
     Eviction:
       type: object
       required: [evicted_count]

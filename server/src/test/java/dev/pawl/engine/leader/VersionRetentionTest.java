@@ -3,11 +3,14 @@ package dev.pawl.engine.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.control.catalog.InferredLayouts;
 import dev.pawl.control.catalog.VersionRetention;
 import dev.pawl.control.catalog.VersionRules;
+import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.sandbox.StateVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -22,7 +25,7 @@ class VersionRetentionTest {
     int droppedCount = 0;
     for (int seed = 0; seed < 3_000; seed++) {
       Random random = new Random(seed);
-      ModuleDefinition full = createHistory(random);
+      ModuleDefinition full = addDeclaredVersions(createHistory(random), random);
       int lastNumber = full.getCurrentVersion().number();
       int firstKept = VersionRetention.getFirstKept(full, 0, true);
       List<Integer> used = random.ints(random.nextInt(3), 1, lastNumber + 1).boxed().toList();
@@ -31,12 +34,12 @@ class VersionRetentionTest {
       droppedCount += kept.versions().stream().mapToInt(Version::expiredCount).sum();
 
       int target = random.nextInt(firstKept, lastNumber + 1);
-      boolean isForced = random.nextBoolean();
+
       for (int number : used) {
         assertThat(tracePath(kept, number)).as("seed %d", seed).isEqualTo(tracePath(full, number));
-        assertThat(tracePath(rollBack(kept, target, isForced), number))
+        assertThat(tracePath(rollBack(kept, target, false), number))
             .as("seed %d", seed)
-            .isEqualTo(tracePath(rollBack(full, target, isForced), number));
+            .isEqualTo(tracePath(rollBack(full, target, false), number));
       }
     }
     assertThat(droppedCount).isGreaterThan(3_000);
@@ -79,12 +82,12 @@ class VersionRetentionTest {
                 .filter(version -> layouts.contains(version.layout()))
                 .allMatch(Version::isExpired);
     if (hasLayoutExpired) {
-      assertThatThrownBy(() -> VersionRules.createDeploy(module.versions(), number, code, 0))
+      assertThatThrownBy(() -> InferredLayouts.createDeploy(module.versions(), number, code, 0))
           .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT)
           .hasMessageContaining("which no instance or retained version has any more");
       return deployOrRecompile(module, number, "recompiled-" + number);
     }
-    return append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
+    return append(module, InferredLayouts.createDeploy(module.versions(), number, code, 0));
   }
 
   /** Lists an instance's steps, each with whether the code that it would run there exists. */
@@ -92,7 +95,7 @@ class VersionRetentionTest {
     UpgradePlan plan = new UpgradePlan(module);
     List<String> steps = new ArrayList<>();
     for (int version = number; ; ) {
-      UpgradePlan.Step step = plan.getNextStep(version, version);
+      UpgradePlan.Step step = plan.getNextStep(version, plan.getLayout(version), version);
       version =
           switch (step) {
             case UpgradePlan.Adopt adopt -> adopt.version();
@@ -118,17 +121,48 @@ class VersionRetentionTest {
         int binary = random.nextInt(10) == 0 ? random.nextInt(number) : number;
         VersionRules.Code code =
             new VersionRules.Code("binary-" + binary, 1, 0, 0, random.nextDouble() < upgradeShare);
-        module = append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
+        module = append(module, InferredLayouts.createDeploy(module.versions(), number, code, 0));
       }
     }
     return module;
   }
 
   private static ModuleDefinition rollBack(ModuleDefinition module, int target, boolean isForced) {
-    return VersionRules.createRollback(
-            module, module.getCurrentVersion().number() + 1, target, isForced, 0)
-        .map(version -> append(module, version))
+    return VersionRules.createRollback(module, module.getCurrentVersion().number() + 1, target, 0)
+        .map(version -> append(module, isForced ? createForced(version) : version))
         .orElse(module);
+  }
+
+  /** Returns the rollback as release 0.2.0 stored it with {@code --force}. */
+  private static Version createForced(Version rollback) {
+    return new Version(
+        rollback.number(),
+        rollback.sha256(),
+        1,
+        0,
+        rollback.layout(),
+        0,
+        0,
+        rollback.restoredNumber(),
+        /* isForced= */ true);
+  }
+
+  private static ModuleDefinition addDeclaredVersions(ModuleDefinition inferred, Random random) {
+    ModuleDefinition module = inferred;
+    for (int count = random.nextInt(-10, 20); count > 0; count--) {
+      Version current = module.getCurrentVersion();
+      int number = current.number() + 1;
+      if (random.nextInt(8) == 0) {
+        module = rollBack(module, random.nextInt(number - 8, number), false);
+      } else {
+        int layout = current.layout() + random.nextInt(3);
+        var declared = new StateVersions(layout, random.nextInt(1, layout + 1));
+        var id = new CodeId("declared-" + number, 0, CodeId.NO_CONFIG);
+        var code = new VersionRules.Code(id, 1, 0, 0, false, declared);
+        module = append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
+      }
+    }
+    return module;
   }
 
   private static ModuleDefinition append(ModuleDefinition module, Version version) {

@@ -301,7 +301,7 @@ class CatalogServiceTest {
             new RevokeToken(tokenId),
             new ListTokens("acme"),
             createDeploy("s"),
-            new RollBackModule("acme", "s", "m", 1, false),
+            new RollBackModule("acme", "s", "m", 1),
             new RemoveModule("acme", "s", "m"),
             new RemoveStream("acme", "s"),
             new DescribeStream("acme", "s"),

@@ -279,7 +279,7 @@ class ConsoleTest extends HttpTestBase {
     caller.callSuccessfully(
         "PUT",
         "/modules/echo",
-        "export function onMessage() {} export function onUpgrade() { throw 1; }");
+        "export const stateVersion = 2; export function onMessage() {} export function onUpgrade() { throw 1; }");
 
     openStream(operator.token(), "behind/gps");
 

@@ -30,7 +30,7 @@ class RepeatedRequestTest {
     "POST, " + MODULE + "/instances/k/reset",
     "DELETE, " + MODULE + "/instances/k",
     "PUT, " + MODULE + "?reset_state=true",
-    "POST, " + MODULE + "/rollback?force=true",
+    "POST, " + MODULE + "/rollback",
     "DELETE, " + MODULE,
     "DELETE, /v1/tenants/t",
     "POST, /v1/tenants/t/tokens?role=read"

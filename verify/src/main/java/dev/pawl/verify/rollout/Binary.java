@@ -7,7 +7,7 @@ import dev.pawl.sandbox.WatCompiler;
  * A build of the guest. It counts a key's messages, and emits that count, its own number and the
  * message's id, which is the payload. It traps on a state of another layout.
  *
- * @param layout if it equals {@code number}, the binary has an {@code on_upgrade}
+ * @param layout its {@code state_version}. It converts every earlier one.
  */
 public record Binary(int number, int layout, boolean alwaysTraps) {
   public static final Binary FIRST = new Binary(1, 1, false);
@@ -25,7 +25,9 @@ public record Binary(int number, int layout, boolean alwaysTraps) {
         (memory (export "memory") 1)
         (global $number i32 (i32.const %d))
         (global $layout i32 (i32.const %d))
-        (func $upgrade %s (param i32)
+        (func (export "state_version") (result i32) (global.get $layout))
+        (func (export "oldest_state_version") (result i32) (i32.const 1))
+        (func $upgrade (export "on_upgrade") (param i32)
           (i32.store (i32.const 0) (global.get $layout))
           (call $state_write (i32.const 0) (i32.const 0) (i32.const 4)))
         (func (export "on_message")
@@ -42,10 +44,10 @@ public record Binary(int number, int layout, boolean alwaysTraps) {
       """;
 
   public byte[] compile() {
-    String export = layout == number ? "(export \"on_upgrade\")" : "";
+
     try {
       return WatCompiler.compile(
-          TEMPLATE.formatted(number, layout, export, alwaysTraps ? "unreachable" : ""));
+          TEMPLATE.formatted(number, layout, alwaysTraps ? "unreachable" : ""));
     } catch (InvalidModuleException e) {
       throw new IllegalStateException(this + " does not compile", e);
     }

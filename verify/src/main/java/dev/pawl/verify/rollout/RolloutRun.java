@@ -144,7 +144,7 @@ final class RolloutRun {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         switch (percent) {
-          case 0 -> admin.abortRollout(NAME, NAME, NAME, false);
+          case 0 -> admin.abortRollout(NAME, NAME, NAME);
           case 1 -> admin.startRollout(NAME, NAME, NAME, binary.compile(), percent);
           default -> admin.promoteRollout(NAME, NAME, NAME, percent);
         }

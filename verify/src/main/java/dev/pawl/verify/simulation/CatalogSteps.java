@@ -135,7 +135,7 @@ final class CatalogSteps {
   Step<?> rollBackModule(String stream, String module) {
     String path = getModulePath(stream, module);
     return new Step<>(
-        new RollBackModule(tenant, stream, module, 0, false),
+        new RollBackModule(tenant, stream, module, 0),
         path,
         (state, _) -> {
           String sha256 = state.get(path + ROLLBACK_TARGET);

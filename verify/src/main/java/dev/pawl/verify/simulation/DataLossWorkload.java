@@ -24,8 +24,7 @@ final class DataLossWorkload {
   private static final int KEY_COUNT = 3;
   private static final long MAX_CREATE_INTERVAL_MILLIS = 2_500;
   private static final long MAX_SEND_INTERVAL_MILLIS = 100;
-  private static final GuestVersion VERSION =
-      new GuestVersion(1, GuestVersion.Upgrade.CONVERTS, false);
+  private static final GuestVersion VERSION = GuestVersion.FIRST;
 
   private final Environment environment;
   private final Cluster cluster;

@@ -1,20 +1,28 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.control.catalog.Secrets;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.MigrateInstances;
 import dev.pawl.verify.simulation.History.Deployment;
 import dev.pawl.verify.simulation.History.Deployment.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Deploys, configures, rolls back and repeats those commands on one module, each until it succeeds.
- * It predicts every answer from the documented rules, and shares no code with the catalog.
+ * Deploys, configures, migrates, rolls back and repeats those commands on one module, each until it
+ * is decided. It checks every answer against the documented rules, and shares no code with the
+ * catalog.
  */
 final class Deployer {
   private static final int MAX_VERSION = 12;
@@ -30,6 +38,9 @@ final class Deployer {
   private final String module;
   private final List<Deployment> deployments = new ArrayList<>();
   private boolean isDeploying;
+
+  /** The layouts that an instance may have. */
+  private final Set<Integer> possibleLayouts = new TreeSet<>();
 
   Deployer(
       Environment environment,
@@ -51,7 +62,7 @@ final class Deployer {
         environment.drawLogUniform(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS),
         () -> {
           if (!isDeploying && deployments.size() < getMaxVersion()) {
-            runRandomCommand();
+            runRandomCommand(workload.topology);
           }
         });
   }
@@ -69,25 +80,29 @@ final class Deployer {
   void deployNextVersion() {
     int number = deployments.size() + 1;
     GuestVersion.Upgrade upgrade = environment.drawElement(List.of(GuestVersion.Upgrade.values()));
-    GuestVersion binary =
-        new GuestVersion(number, upgrade, number > 1 && environment.drawBoolean(0.15));
-    boolean keepsLayout =
-        number > 1 && !binary.resetsState() && upgrade == GuestVersion.Upgrade.NOT_EXPORTED;
-    call(
-        new DeployModule(
-            tenant, stream, module, binary.getWasm(), binary.resetsState(), binary.getConfig()),
-        binary,
-        keepsLayout ? deployments.getLast().layout() : number,
-        Kind.DEPLOY);
+    boolean resetsState = number > 1 && environment.drawBoolean(0.15);
+    int layout = number == 1 || resetsState ? 1 : deployments.getLast().version().layout();
+    int oldestLayout = layout;
+    if (upgrade != GuestVersion.Upgrade.NOT_EXPORTED) {
+      // Some binaries still export on_upgrade for a layout that the module has had.
+      int highestLayout = possibleLayouts.stream().reduce(layout, Math::max);
+      layout = highestLayout + (highestLayout > 1 && environment.drawBoolean(0.3) ? 0 : 1);
+      oldestLayout = environment.drawBoolean(0.6) ? 1 : layout - 1;
+    }
+    deploy(
+        new GuestVersion(number, number, upgrade, layout, oldestLayout, resetsState), resetsState);
   }
 
-  private void runRandomCommand() {
+  private void runRandomCommand(Topology topology) {
     Deployment current = deployments.getLast();
     List<Deployment> retained = listRetained();
     Deployment earlier = environment.drawElement(retained);
-    boolean isForced = environment.drawBoolean(0.3);
+    if (possibleLayouts.size() > 1 && environment.drawBoolean(0.2)) {
+      migrateInstances(topology);
+      return;
+    }
     switch (environment.getRandom().nextInt(retained.size() == 1 ? 5 : 10)) {
-      case 0 -> deployAgain(current);
+      case 0 -> deploy(current.version(), false);
       case 1 -> {
         if (deployments.size() < MAX_CONFIGURED_VERSION) {
           setConfig(current);
@@ -95,13 +110,11 @@ final class Deployer {
           deployNextVersion();
         }
       }
-      case 5 -> deployAgain(earlier);
-      case 6, 7 -> rollBack(earlier.number(), earlier, isForced);
+      case 5 -> deploy(earlier.version(), false);
+      case 6, 7 -> rollBack(earlier.number(), earlier);
       case 8, 9 ->
           rollBack(
-              0,
-              current.kind() == Kind.DEPLOY ? retained.get(retained.size() - 2) : current,
-              isForced);
+              0, current.kind() == Kind.ROLLBACK ? current : retained.get(retained.size() - 2));
       default -> deployNextVersion();
     }
   }
@@ -114,68 +127,136 @@ final class Deployer {
     return deployments.subList(firstIndex, deployments.size());
   }
 
-  private void deployAgain(Deployment earlier) {
-    GuestVersion binary = earlier.version();
+  private void deploy(GuestVersion binary, boolean resetsState) {
     call(
-        new DeployModule(tenant, stream, module, binary.getWasm(), false, binary.getConfig()),
+        new DeployModule(tenant, stream, module, binary.getWasm(), resetsState, binary.getConfig()),
         binary,
-        earlier.layout(),
         Kind.DEPLOY);
   }
 
   private void setConfig(Deployment current) {
     GuestVersion next = current.version().withConfig(deployments.size() + 1);
-    call(
-        new SetModuleConfig(tenant, stream, module, next.getConfig()),
-        next,
-        current.layout(),
-        Kind.DEPLOY);
+    call(new SetModuleConfig(tenant, stream, module, next.getConfig()), next, Kind.CONFIG_CHANGE);
   }
 
-  private void rollBack(int requestedNumber, Deployment target, boolean isForced) {
+  private void rollBack(int requestedNumber, Deployment target) {
     call(
-        new RollBackModule(tenant, stream, module, requestedNumber, isForced),
+        new RollBackModule(tenant, stream, module, requestedNumber),
         target.version(),
-        target.layout(),
-        isForced ? Kind.FORCED_ROLLBACK : Kind.ROLLBACK);
+        Kind.ROLLBACK);
   }
 
-  /** Sends a command after which the module must run {@code binary}, with {@code layout}. */
+  /** Sends a command after which the module must run {@code binary}, unless it is refused. */
   private void call(
+      CatalogRequest<CatalogRequest.Deployment> request, GuestVersion binary, Kind kind) {
+    isDeploying = true;
+    environment.addTrace("start %s of %s to %s".formatted(kind, binary, this));
+    repeatUntilDecided(request, binary, kind, environment.getNowNanos());
+  }
+
+  private void repeatUntilDecided(
       CatalogRequest<CatalogRequest.Deployment> request,
       GuestVersion binary,
-      int layout,
-      Kind kind) {
-    boolean addsVersion =
-        deployments.isEmpty()
-            || !deployments.getLast().version().equals(binary)
-            || (kind == Kind.FORCED_ROLLBACK && !deployments.getLast().isForced());
-    int number = deployments.size() + (addsVersion ? 1 : 0);
-    String description = "%s of %s as version %d of %s".formatted(kind, binary, number, this);
-    long startNanos = environment.getNowNanos();
-    isDeploying = true;
-    environment.addTrace("start " + description);
-    client.callUntilSuccess(
+      Kind kind,
+      long startNanos) {
+    client.callUntilDecided(
         Frames.CATALOG_GROUP,
         request,
-        answer -> {
-          ModuleDefinition.Version current = answer.module().getCurrentVersion();
-          Invariant.P3_ATOMIC_REPLACEMENT.require(
-              answer.isChanged() == addsVersion
-                  && current.number() == number
-                  && current.layout() == layout
-                  && current.configBytes() == binary.getConfig().length
-                  && current.sha256().equals(Secrets.computeSha256(binary.getWasm())),
-              "the %s returned %s",
-              description,
-              answer);
-          environment.addTrace("done " + description);
-          if (addsVersion) {
-            Interval interval = new Interval(startNanos, environment.getNowNanos());
-            deployments.add(new Deployment(stream, module, number, kind, binary, layout, interval));
-            history.deployments.add(deployments.getLast());
+        answer -> onAnswer(answer, binary, kind, startNanos),
+        failure -> {
+          if (failure.code() == ErrorCode.INVALID_ARGUMENT) {
+            onRefusal(failure, request, binary);
+          } else {
+            Client.requireExpected(request, failure);
+            client.scheduleRetry(() -> repeatUntilDecided(request, binary, kind, startNanos));
           }
-          isDeploying = false;
+        });
+  }
+
+  private void onAnswer(
+      CatalogRequest.Deployment answer, GuestVersion binary, Kind kind, long startNanos) {
+    boolean addsVersion = deployments.isEmpty() || !deployments.getLast().version().equals(binary);
+    int number = deployments.size() + (addsVersion ? 1 : 0);
+    String description = "%s of %s as version %d of %s".formatted(kind, binary, number, this);
+    ModuleDefinition.Version current = answer.module().getCurrentVersion();
+    Invariant.P3_ATOMIC_REPLACEMENT.require(
+        answer.isChanged() == addsVersion
+            && current.number() == number
+            && current.layout() == binary.layout()
+            && current.oldestLayout() == binary.oldestLayout()
+            && current.configBytes() == binary.getConfig().length
+            && current.sha256().equals(Secrets.computeSha256(binary.getWasm())),
+        "the %s returned %s",
+        description,
+        answer);
+    environment.addTrace("done " + description);
+    if (addsVersion) {
+      Interval interval = new Interval(startNanos, environment.getNowNanos());
+      deployments.add(new Deployment(stream, module, number, kind, binary, interval));
+      history.deployments.add(deployments.getLast());
+      if (deployments.getLast().resetsState()) {
+        possibleLayouts.clear();
+      } else if (kind == Kind.DEPLOY) {
+        possibleLayouts.removeIf(layout -> !binary.acceptsLayout(layout));
+      }
+      possibleLayouts.add(binary.layout());
+    }
+    isDeploying = false;
+  }
+
+  private void onRefusal(Failure failure, CatalogRequest<?> request, GuestVersion binary) {
+    Invariant.DEPLOY_REFUSALS_ARE_TRUE.require(
+        request instanceof DeployModule deploy
+            && !deploy.resetState()
+            && !possibleLayouts.stream().allMatch(binary::acceptsLayout),
+        "%s refused %s with %s, but its instances can have only the layouts %s",
+        this,
+        binary,
+        failure,
+        possibleLayouts);
+    environment.addTrace("refused %s to %s".formatted(binary, this));
+    isDeploying = false;
+  }
+
+  private void migrateInstances(Topology topology) {
+    int streamId =
+        topology.streams().stream()
+            .filter(it -> it.name().equals(stream))
+            .findAny()
+            .orElseThrow()
+            .id();
+    isDeploying = true;
+    environment.addTrace("start the migration of " + this);
+    migratePage(topology, streamId, 1, Bytes.EMPTY);
+  }
+
+  /** Stops at a full quota, or at the first instance that is not converted. */
+  private void migratePage(Topology topology, int streamId, int partition, byte[] pageToken) {
+    if (partition > topology.partitioner().partitionCount()) {
+      environment.addTrace("done the migration of " + this);
+      possibleLayouts.retainAll(Set.of(deployments.getLast().version().layout()));
+      isDeploying = false;
+      return;
+    }
+    var request = new MigrateInstances(streamId, module, pageToken, PartitionRequest.UNCHECKED);
+    client.call(
+        partition,
+        request,
+        page -> {
+          byte[] next = page.nextPageToken();
+          if (page.counts().failedCount() + page.counts().leftBehindCount() > 0) {
+            isDeploying = false;
+          } else {
+            migratePage(topology, streamId, partition + (next.length == 0 ? 1 : 0), next);
+          }
+        },
+        failure -> {
+          Client.requireExpected(request, failure);
+          if (failure.code() == ErrorCode.QUOTA_EXCEEDED) {
+            isDeploying = false;
+          } else {
+            client.scheduleRetry(() -> migratePage(topology, streamId, partition, pageToken));
+          }
         });
   }
 

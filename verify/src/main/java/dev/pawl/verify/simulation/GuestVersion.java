@@ -15,8 +15,18 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * @param number the first version that has both, which the guest reports
  * @param binaryNumber the first version that has the binary
+ * @param layout its {@code state_version} or, without an {@code on_upgrade}, the one it inherits
  */
-record GuestVersion(int number, int binaryNumber, Upgrade upgrade, boolean resetsState) {
+record GuestVersion(
+    int number,
+    int binaryNumber,
+    Upgrade upgrade,
+    int layout,
+    int oldestLayout,
+    boolean resetsState) {
+  /** The binary of a module that is never replaced. */
+  static final GuestVersion FIRST = new GuestVersion(1, 1, Upgrade.CONVERTS, 1, 1, false);
+
   private static final Map<String, byte[]> BINARIES_BY_TEXT = new ConcurrentHashMap<>();
   private static final String TEMPLATE = readResource("guest.wat");
 
@@ -27,12 +37,16 @@ record GuestVersion(int number, int binaryNumber, Upgrade upgrade, boolean reset
     TRAPS_ON_ODD_KEYS
   }
 
-  GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
-    this(number, number, upgrade, resetsState);
+  GuestVersion withConfig(int newNumber) {
+    return new GuestVersion(newNumber, binaryNumber, upgrade, layout, oldestLayout, false);
   }
 
-  GuestVersion withConfig(int newNumber) {
-    return new GuestVersion(newNumber, binaryNumber, upgrade, false);
+  boolean declaresLayout() {
+    return upgrade != Upgrade.NOT_EXPORTED;
+  }
+
+  boolean acceptsLayout(int stateLayout) {
+    return oldestLayout <= stateLayout && stateLayout <= layout;
   }
 
   boolean hasConfig() {
@@ -47,11 +61,18 @@ record GuestVersion(int number, int binaryNumber, Upgrade upgrade, boolean reset
     String text =
         TEMPLATE
             .replace("${version}", Integer.toString(binaryNumber))
-            .replace(
-                "${upgrade_export}",
-                upgrade == Upgrade.NOT_EXPORTED ? "" : "(export \"on_upgrade\")")
+            .replace("${declarations}", declaresLayout() ? formatDeclarations() : "")
+            .replace("${upgrade_export}", declaresLayout() ? "(export \"on_upgrade\")" : "")
             .replace("${traps_on_odd_keys}", upgrade == Upgrade.TRAPS_ON_ODD_KEYS ? "1" : "0");
     return BINARIES_BY_TEXT.computeIfAbsent(text, GuestVersion::compile);
+  }
+
+  private String formatDeclarations() {
+    return """
+        (func (export "state_version") (result i32) (i32.const %d))
+        (func (export "oldest_state_version") (result i32) (i32.const %d))
+        """
+        .formatted(layout, oldestLayout);
   }
 
   boolean trapsOnUpgrade(String key) {

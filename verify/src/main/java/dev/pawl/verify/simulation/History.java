@@ -65,7 +65,7 @@ final class History {
   }
 
   /**
-   * A deploy or rollback that added version {@code number}.
+   * A deploy, change of configuration or rollback that added version {@code number}.
    *
    * @param version the binary, which may be that of an earlier deployment
    */
@@ -75,16 +75,11 @@ final class History {
       int number,
       Kind kind,
       GuestVersion version,
-      int layout,
       Interval interval) {
     enum Kind {
       DEPLOY,
-      ROLLBACK,
-      FORCED_ROLLBACK
-    }
-
-    boolean isForced() {
-      return kind == Kind.FORCED_ROLLBACK;
+      CONFIG_CHANGE,
+      ROLLBACK
     }
 
     boolean resetsState() {

@@ -6,6 +6,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
@@ -14,6 +15,7 @@ import dev.pawl.protocol.Request;
 import dev.pawl.verify.simulation.History.Read;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -86,15 +88,25 @@ final class InstanceReader {
           InstanceId rebuiltId = new InstanceId(id.streamId(), id.module(), rebuilt.before().key());
           addStateRead(rebuiltId, startNanos, rebuilt.before().state());
           Invariant.REBUILD_MATCHES.require(
-              rebuilt.after().moduleVersion() > 1 || !rebuilt.isChanged(),
-              "a rebuild of %s with the version that ran its inputs differs: %s",
+              !hasRunOnlyFirstBinary(id, rebuilt.after().moduleVersion()) || !rebuilt.isChanged(),
+              "a rebuild of %s with the binary that ran its inputs differs: %s",
               rebuiltId,
               rebuilt);
         };
     String key = environment.drawBoolean(0.5) ? id.key() : null;
     new RebuildCall(
             workload.cluster, client, workload.topology.getPartition(id), checkResult, () -> {})
-        .requestPages(new RebuildInstances(id.streamId(), id.module(), key, /* isDryRun= */ true));
+        .requestPages(
+            new RebuildInstances(id.streamId(), id.module(), key, /* isDryRun= */ true)
+                .withConfig(RebuildConfig.RECORDED));
+  }
+
+  /** Returns whether {@code version} and all before it differ only in their configuration. */
+  private boolean hasRunOnlyFirstBinary(InstanceId id, int version) {
+    String stream = workload.topology.getStream(id.streamId()).name();
+    List<History.Deployment> deployments = workload.history.getDeployments(stream, id.module());
+    return version <= deployments.size()
+        && deployments.stream().limit(version).allMatch(it -> it.version().binaryNumber() == 1);
   }
 
   private void addStateRead(InstanceId id, long startNanos, byte[] state) {

@@ -15,6 +15,8 @@ public enum Invariant {
   P3_SINGLE_HISTORY,
   /** All partitions change to a module's new version at once, and convert every instance. */
   P3_ATOMIC_REPLACEMENT,
+  /** A deploy is refused only if an instance may have a layout that it does not accept. */
+  DEPLOY_REFUSALS_ARE_TRUE,
   /** Each change of a rollout moves exactly the keys of its share, each once, and all at once. */
   P3_ONE_BOUNDARY_PER_KEY,
   /** Consumers get every output, in input order, and repeat none before their cursor. */

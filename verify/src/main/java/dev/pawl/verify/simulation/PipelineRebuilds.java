@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.Partitioner;
@@ -76,10 +77,12 @@ final class PipelineRebuilds {
             cluster, client, partition, rebuilt -> checkResult(stream, rebuilt), this::scheduleNext)
         .requestPages(
             new RebuildInstances(
-                streamId,
-                PipelineRun.MODULE,
-                environment.drawBoolean(0.5) ? key : null,
-                /* isDryRun= */ false));
+                    streamId,
+                    PipelineRun.MODULE,
+                    environment.drawBoolean(0.5) ? key : null,
+                    /* isDryRun= */ false)
+                .withConfig(
+                    environment.drawBoolean(0.5) ? RebuildConfig.RECORDED : RebuildConfig.CURRENT));
   }
 
   private void checkResult(String stream, Rebuilt rebuilt) {

@@ -25,7 +25,7 @@ final class ProbeStream {
 
   /** Runs the simulation until a tenant, a stream and a module with this {@code name} exist. */
   ProbeStream(Client client, DataLossRun.Waiter waiter, String name) {
-    this(client, waiter, name, new GuestVersion(1, GuestVersion.Upgrade.CONVERTS, false).getWasm());
+    this(client, waiter, name, GuestVersion.FIRST.getWasm());
   }
 
   ProbeStream(Client client, DataLossRun.Waiter waiter, String name, byte[] wasm) {

@@ -117,12 +117,14 @@ final class RolloutRun {
     }
     int number = currentVersion + 1;
     int stableLayout = history.getStableBinary().layout();
-    // A binary that traps must reach keys, and those that an abort has left behind do not run it.
+    // A deploy must accept the layout of the keys that an abort has left behind.
     boolean alwaysTraps = highestLayout == stableLayout && environment.drawBoolean(0.3);
     binary =
         new Binary(
             number,
-            alwaysTraps || environment.drawBoolean(0.5) ? stableLayout : number,
+            alwaysTraps || (highestLayout == stableLayout && environment.drawBoolean(0.5))
+                ? stableLayout
+                : number,
             alwaysTraps);
     highestLayout = Math.max(highestLayout, binary.layout());
     int firstPercent = (int) environment.drawLogUniform(alwaysTraps ? 30 : 1, 70);
@@ -133,8 +135,8 @@ final class RolloutRun {
 
   private void continueRollout() {
     switch (environment.getRandom().nextInt(7)) {
-      case 0 -> setShare(new AbortRollout(NAME, NAME, NAME, false, binary.number()), 0);
-      case 1 -> setShare(new RollBackModule(NAME, NAME, NAME, 0, false), 0);
+      case 0 -> setShare(new AbortRollout(NAME, NAME, NAME, binary.number()), 0);
+      case 1 -> setShare(new RollBackModule(NAME, NAME, NAME, 0), 0);
       case 2 ->
           setShare(
               new DeployModule(NAME, NAME, NAME, binary.compile(), false), Rollout.FULL_PERCENT);

@@ -44,8 +44,7 @@ final class TenantChurn {
   private static final int COSTLY_MODULE_BYTES = 3 << 20;
 
   private static final int COSTLY_DEPLOY_COUNT = 8;
-  private static final GuestVersion VERSION =
-      new GuestVersion(1, GuestVersion.Upgrade.CONVERTS, false);
+  private static final GuestVersion VERSION = GuestVersion.FIRST;
 
   /** One step of the administrator {@code owner}, who makes the call as {@code caller}. */
   private record Turn(Client owner, Caller caller) {}

@@ -96,79 +96,53 @@ final class VersionChecker {
     if (previous == null) {
       return isCurrentBinary && content.kind() == GuestOutput.Kind.MESSAGE;
     }
-    String key = step.delivery().instance().key();
-    IntStream layouts = listPossibleLayouts(previous, current);
+    int previousBinary = previous.getContent().version();
+    if (previousBinary > current || hasReset(previousBinary, current)) {
+      return false;
+    }
+    int layout = getLayout(previousBinary);
     if (content.kind() == GuestOutput.Kind.UPGRADE) {
-      return layouts.anyMatch(layout -> canConvert(layout, content, key, current));
+      return isCurrentBinary
+          && content.argument() == layout
+          && layout != getLayout(current)
+          && getDeployment(current).version().acceptsLayout(layout);
     }
-    return layouts.anyMatch(layout -> layout == getLayout(binary))
-        && (isCurrentBinary || canStay(binary, key, current));
-  }
-
-  /** Lists the layout that a step wrote, and each that a later forced rollback could give it. */
-  private IntStream listPossibleLayouts(Step step, int current) {
-    int binary = step.getContent().version();
-    if (binary > current || hasReset(binary, current)) {
-      return IntStream.empty();
-    }
-    int layout = getLayout(binary);
-    return IntStream.concat(
-        IntStream.of(layout),
-        deployments.subList(0, current).stream()
-            .filter(later -> !later.interval().precedes(step.interval()) && later.isForced())
-            .mapToInt(Deployment::layout)
-            .filter(forcedLayout -> forcedLayout < layout));
-  }
-
-  /** An upgrade runs on an older layout, unless it is withdrawn, and skips only those that trap. */
-  private boolean canConvert(int layout, GuestOutput upgrade, String key, int current) {
-    int binary = getDeployment(upgrade.version()).version().binaryNumber();
-    return layout < binary
-        && upgrade.argument() < binary
-        && getLayout(upgrade.argument()) == layout
-        && listLineage(current).anyMatch(member -> member == binary)
-        && doAllUpgradesTrap(key, layout, binary - 1, current);
+    return layout == getLayout(binary)
+        && (isCurrentBinary || canStay(binary, step.delivery().instance().key(), current));
   }
 
   /** Returns whether an instance may remain on an earlier {@code version}. */
   private boolean canStay(int version, String key, int current) {
     int layout = getLayout(version);
+    GuestVersion binary = getDeployment(current).version();
     return version < current
         && !hasReset(version, current)
-        && layout != getLayout(current)
+        && layout != binary.layout()
         && hasNewestBinaryOfLayout(version, current)
-        && doAllUpgradesTrap(key, layout, current, current)
-        && !isForcedOff(layout, current);
+        && (binary.acceptsLayout(layout)
+            ? binary.trapsOnUpgrade(key)
+            : isLeftByRollback(layout, current));
+  }
+
+  /** A deploy leaves no layout behind, so it or a later version must have accepted this one. */
+  private boolean isLeftByRollback(int layout, int current) {
+    for (Deployment deployment : deployments.subList(0, current).reversed()) {
+      if (deployment.version().acceptsLayout(layout)) {
+        return true;
+      } else if (deployment.kind() == Deployment.Kind.DEPLOY) {
+        break;
+      }
+    }
+    return false;
   }
 
   private boolean hasNewestBinaryOfLayout(int version, int current) {
     Deployment newest =
         deployments.subList(0, current).stream()
-            .filter(deployment -> deployment.layout() == getLayout(version))
+            .filter(deployment -> deployment.version().layout() == getLayout(version))
             .toList()
             .getLast();
     return newest.version().equals(getDeployment(version).version());
-  }
-
-  private boolean doAllUpgradesTrap(String key, int aboveLayout, int throughLayout, int current) {
-    return listLineage(current)
-        .filter(member -> aboveLayout < member && member <= throughLayout)
-        .allMatch(member -> getDeployment(member).version().trapsOnUpgrade(key));
-  }
-
-  /** Returns whether a forced rollback has been in effect since {@code layout} was withdrawn. */
-  private boolean isForcedOff(int layout, int current) {
-    return IntStream.iterate(current, number -> number - 1)
-        .takeWhile(number -> listLineage(number).noneMatch(member -> member == layout))
-        .anyMatch(number -> getDeployment(number).isForced() && getLayout(number) < layout);
-  }
-
-  /** Lists a version's layout and its ancestors, back to the last reset. */
-  private IntStream listLineage(int version) {
-    return IntStream.iterate(
-        getLayout(version),
-        layout -> layout != 0,
-        layout -> layout == 1 || getDeployment(layout).resetsState() ? 0 : getLayout(layout - 1));
   }
 
   private boolean hasReset(int afterVersion, int throughVersion) {
@@ -182,7 +156,7 @@ final class VersionChecker {
   }
 
   private int getLayout(int version) {
-    return getDeployment(version).layout();
+    return getDeployment(version).version().layout();
   }
 
   private Deployment getDeployment(int version) {

@@ -33,7 +33,14 @@ enum Abuse {
           case LARGE_MODULES ->
               "(table 3000000 funcref) (data (i32.const 0) \"" + "x".repeat(1 << 20) + "\")";
           case GROWING_UPGRADES ->
-              "(func (export \"on_upgrade\") (param i32) (call $state_resize (i32.const 65536)) (call $emit (i32.const 0) (i32.const 65536)))";
+              """
+              (func (export "state_version") (result i32) (i32.const %d))
+              (func (export "oldest_state_version") (result i32) (i32.const 1))
+              (func (export "on_upgrade") (param i32)
+                (call $state_resize (i32.const 65536))
+                (call $emit (i32.const 0) (i32.const 65536)))
+              """
+                  .formatted(version + 1);
           default -> "";
         };
     return """

@@ -1,5 +1,5 @@
 ;; The simulator's guest. GuestModel.java is its independent model, and documents the formats.
-;; GuestVersion.java fills in the three parameters in braces.
+;; GuestVersion.java fills in the parameters in braces.
 ;;
 ;; Memory: 0 output, 64 scratch word, 128 key, 1024 input, 8192 copy of the state.
 (module
@@ -143,8 +143,9 @@
     (if (i32.eq (local.get $id) (i32.const 2)) (then (call $expire)))
     (if (i32.eq (local.get $id) (i32.const 3)) (then (call $trap))))
 
-  (func ${upgrade_export} (param $previous_version i32)
-    (call $step (i32.const 2) (local.get $previous_version))
+  ${declarations}
+  (func ${upgrade_export} (param $previous_layout i32)
+    (call $step (i32.const 2) (local.get $previous_layout))
     (if (i32.and
           (i32.const ${traps_on_odd_keys})
           (i32.load8_u offset=127 (global.get $key_length)))

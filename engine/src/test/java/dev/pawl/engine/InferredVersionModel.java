@@ -9,8 +9,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
-/** The documented rules of versions and layouts, for a module that drops and merges no version. */
-final class VersionModel {
+/**
+ * The rules of versions and layouts of release 0.2.0, for a module that drops and merges no
+ * version.
+ */
+final class InferredVersionModel {
   /** A script of {@link ScriptedGuests}, which either appends to the state, traps or only logs. */
   record Binary(String script, boolean exportsUpgrade) {
     /** Returns what a callback appends, or null if it traps. */
@@ -82,26 +85,17 @@ final class VersionModel {
 
   /** Returns the state after a read of a key that runs version {@code targetNumber}. */
   State convertState(State state, int targetNumber) {
-    return convertState(state, targetNumber, targetNumber + 1);
-  }
 
-  /** Omits the changes that are due to a version from {@code firstKept} on. */
-  State convertState(State state, int targetNumber, int firstKept) {
     Deployed target = versions.get(targetNumber - 1);
     Integer forcedNumber = target.forcedByLayout().get(state.layout());
     if (state.text().isEmpty()) {
       return new State("", getLayout(targetNumber));
     } else if (forcedNumber != null) {
-      return forcedNumber >= firstKept
-          ? state
-          : convertState(new State(state.text(), getLayout(forcedNumber)), targetNumber, firstKept);
+      return convertState(new State(state.text(), getLayout(forcedNumber)), targetNumber);
     }
     State result = state;
     for (int layout : target.lineage().tailSet(state.layout(), false)) {
-      if (!versions.subList(Math.max(0, firstKept - 2), targetNumber).stream()
-          .allMatch(version -> version.lineage().contains(layout))) {
-        break;
-      }
+
       String suffix =
           getBinary(layout).computeSuffix("v" + findLastVersion(result.layout(), layout), "");
       if (suffix != null) {
