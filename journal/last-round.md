@@ -84,7 +84,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [D26](bug-D26.md) | no fix possible | `LostFileTest.damageToACommitJustBeforeACrashIsReported` (fails) |
 | [engine9/04](bug-D18.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
-| [engine/14](bug-engine-14.md) | no fix possible | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
+| [engine/14](bug-engine-14.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.missedUpgradeIsOneStepOfTheCurrentBinaryAndConfiguration`, `VersionPropertyTest` |
 | [expelled-member](bug-expelled-member.md) | partly fixed | `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`, `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` (fails) |
 | [fatigue-edge](bug-fatigue-edge.md) | partly fixed | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt`, `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakDoNotEndIt` (fails) |
 | [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
@@ -94,7 +94,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
 | [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
 | [J15](suspected-engine-bugs.md) | not reproduced | None |
-| [J16](suspected-engine-bugs.md) | tried and failed | `ExpiredVersionsTest.readAfterAForcedRollbackRepeatsNoConversion` (fails) |
+| [J16](suspected-engine-bugs.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.readAfterARollbackRepeatsNoConversion`, `VersionPropertyTest` |
 | [J20](suspected-replication-bugs.md) | not reproduced | None |
 | [J21](suspected-engine-bugs.md) | not reproduced | None |
 | [J23](suspected-engine-bugs.md) | not reproduced | None |
