@@ -9,6 +9,8 @@
 
 #[cfg(feature = "serde")]
 pub mod event_time;
+#[cfg(feature = "serde")]
+mod schema;
 pub mod state;
 
 /// The largest key, in bytes.

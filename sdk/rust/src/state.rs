@@ -3,7 +3,7 @@
 use crate::host;
 
 #[cfg(feature = "serde")]
-pub use typed::{load, save, update};
+pub use typed::{decode, encode, load, save, update};
 
 /// The largest state, in bytes.
 pub const MAX_SIZE: usize = 65_536;
@@ -30,36 +30,73 @@ pub fn write(offset: usize, source: &[u8]) {
 
 #[cfg(feature = "serde")]
 mod typed {
+    use crate::schema::hash_schema;
     use bincode::Options;
     use serde::{de::DeserializeOwned, Serialize};
     use std::any::type_name;
+
+    /// Follows the hash of the schema, at the end of a state. The SDK of Pawl 0.2.0 stored neither.
+    const MARKER: [u8; 8] = *b"\xffschema\x01";
 
     /// With integers of a fixed size, a changed field moves no other, so its delta stays small.
     fn create_codec() -> impl Options {
         bincode::options().with_fixint_encoding()
     }
 
+    fn compute_schema_hash<T: Serialize>(value: &T) -> [u8; 8] {
+        hash_schema(value)
+            .unwrap_or_else(|error| panic!("cannot encode a {}: {error}", type_name::<T>()))
+            .to_le_bytes()
+    }
+
+    /// Returns the bytes that [`save`] stores: `value` in bincode, and the hash of its schema.
+    pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+        let bytes = create_codec().serialize(&(value, compute_schema_hash(value), MARKER));
+        let bytes =
+            bytes.unwrap_or_else(|error| panic!("cannot encode a {}: {error}", type_name::<T>()));
+        // An empty state lets its instance be deleted.
+        if bytes.len() == 2 * MARKER.len() {
+            return Vec::new();
+        }
+        bytes
+    }
+
+    /// Does what [`load`] does with a state of `bytes`, but returns the reason instead of trapping.
+    pub fn decode<T: Serialize + DeserializeOwned + Default>(bytes: &[u8]) -> Result<T, String> {
+        if bytes.is_empty() {
+            return Ok(T::default());
+        }
+        let hashed = bytes
+            .strip_suffix(&MARKER)
+            .and_then(|rest| rest.split_last_chunk::<8>());
+        let value = create_codec()
+            .deserialize(hashed.map_or(bytes, |(encoded, _)| encoded))
+            .map_err(|error| error.to_string())?;
+        match hashed {
+            Some((_, hash)) if *hash != compute_schema_hash(&value) => {
+                Err("it was saved with other fields, variants or types".into())
+            }
+            _ => Ok(value),
+        }
+    }
+
     /// Decodes the state, or returns the default value if it is empty.
     ///
-    /// The encoding has no field names, so a changed type needs an `on_upgrade` that loads the old
-    /// type and saves the new one. Bytes that are missing or left over trap.
-    pub fn load<T: DeserializeOwned + Default>() -> T {
+    /// It traps if the state was saved with other fields, variants or types, or in another order. So
+    /// a changed type needs a new state version, whose `on_upgrade` loads the old type and saves the
+    /// new one.
+    pub fn load<T: Serialize + DeserializeOwned + Default>() -> T {
         let mut bytes = vec![0; super::size()];
-        if bytes.is_empty() {
-            return T::default();
-        }
         super::read(0, &mut bytes);
-        create_codec().deserialize(&bytes).unwrap_or_else(|error| {
+        decode(&bytes).unwrap_or_else(|reason| {
             let (size, name) = (bytes.len(), type_name::<T>());
-            panic!("the state of {size} bytes is not a {name}: {error}")
+            panic!("the state of {size} bytes is not a {name}: {reason}; convert it in on_upgrade")
         })
     }
 
     /// Replaces the state with `value`. An encoding of more than [`super::MAX_SIZE`] bytes traps.
     pub fn save<T: Serialize>(value: &T) {
-        let bytes = create_codec()
-            .serialize(value)
-            .unwrap_or_else(|error| panic!("cannot encode a {}: {error}", type_name::<T>()));
+        let bytes = encode(value);
         super::resize(bytes.len());
         super::write(0, &bytes);
     }
