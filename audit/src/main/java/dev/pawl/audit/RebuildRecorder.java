@@ -7,6 +7,7 @@ import static dev.pawl.audit.PipelineRecorder.SECOND_STREAM;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PawlException;
@@ -28,7 +29,12 @@ record RebuildRecorder(Workload workload) {
           .client
           .getAdmin()
           .rebuildInstances(
-              workload.tenant, stream, MODULE, /* isDryRun= */ false, this::checkResult);
+              workload.tenant,
+              stream,
+              MODULE,
+              /* isDryRun= */ false,
+              RebuildConfig.CURRENT,
+              this::checkResult);
     } catch (PawlException e) {
       recordFailure(e.toFailure());
     }

@@ -46,7 +46,7 @@ class HistoryCheckerTest {
     skipMessagesUntil(SETS_TIMER_ID);
     sendAndApply();
     build = deploy(false, Outcome.CONFIRMED);
-    run(Step.Kind.UPGRADE, 1);
+    run(Step.Kind.UPGRADE, 2);
     timeMillis += SETS_TIMER_ID;
     run(Step.Kind.TIMER, 1);
     instance.resets.add(new Reset(tick(), Outcome.CONFIRMED));
@@ -247,10 +247,10 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void findsASkippedUpgrade() {
+  void findsAnUpgradeFromALayoutThatTheStateDoesNotHave() {
     deploy(false, Outcome.CONFIRMED);
     build = deploy(false, Outcome.CONFIRMED);
-    run(Step.Kind.UPGRADE, 1);
+    run(Step.Kind.UPGRADE, 3);
     assertThat(check()).containsExactly(Promise.ATOMIC_REPLACEMENT);
   }
 
@@ -258,7 +258,7 @@ class HistoryCheckerTest {
   @CsvSource({"true, CONFIRMED", "false, REJECTED"})
   void findsAnUpgradeByAResettingOrRejectedDeploy(boolean resetsState, Outcome outcome) {
     build = deploy(resetsState, outcome);
-    run(Step.Kind.UPGRADE, 1);
+    run(Step.Kind.UPGRADE, 2);
     assertThat(check()).containsExactly(Promise.ATOMIC_REPLACEMENT);
   }
 

@@ -37,7 +37,9 @@ final class ModuleNewCommand implements Callable<Integer> {
     List<String> getSdkFiles() {
       return switch (this) {
         case C -> List.of("pawl.h", "pawl-cc");
-        case RUST -> List.of("Cargo.toml", "src/event_time.rs", "src/lib.rs", "src/schema.rs", "src/state.rs");
+        case RUST ->
+            List.of(
+                "Cargo.toml", "src/event_time.rs", "src/lib.rs", "src/schema.rs", "src/state.rs");
         case ASSEMBLYSCRIPT -> List.of("host.ts", "index.ts");
         case GO -> List.of("go.mod", "host.go", "pawl.go", "runtime.go");
         case JAVASCRIPT -> List.of("pawl.d.ts");

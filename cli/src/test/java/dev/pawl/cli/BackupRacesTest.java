@@ -157,6 +157,29 @@ class BackupRacesTest {
   }
 
   @Test
+  void conversionThatIsRemovedAfterTheCutLeavesNoRestoredInstanceBehind() throws IOException {
+    deploy(
+        "acme/gps/counter",
+        COUNTER + " export const stateVersion = 2; export function onUpgrade() {}");
+    Executable removeConversion =
+        () -> {
+          run("module", "migrate", "acme/gps/counter");
+          deploy("acme/gps/counter", COUNTER + " export const stateVersion = 2;");
+        };
+
+    String id = backups.createBackup(interceptAfterCut(removeConversion), false).id();
+
+    run("tenant", "remove", "acme");
+    backups.restoreBackup(access, id, null);
+    assertThat(countInstances("acme/gps/counter")).isOne();
+    assertThat(
+            tryRun("instance", "list", "acme/gps/counter", "--outdated", "--json")
+                .assertSuccess()
+                .out())
+        .isEmpty();
+  }
+
+  @Test
   void removalAndResetAfterTheCutNeedNoSecondCut() throws IOException {
     deploy("acme/temporary/counter", COUNTER);
     String script = writeFile("reset.js", COUNTER);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ModuleConfigTest extends ClientCommandsTestBase {
@@ -58,16 +59,43 @@ class ModuleConfigTest extends ClientCommandsTestBase {
     sendCsv(0, 74).assertSuccess();
     setConfig("a").assertSuccess();
 
-    assertThat(run("instance", "rebuild", module, "--all", "--dry-run").out())
+    assertThat(
+            run("instance", "rebuild", module, "--all", "--dry-run", "--config", "current").out())
         .contains("bus-36", "would change 37 of 37 instances");
-    JsonNode rebuilt = run("instance", "rebuild", module, "bus-1", "--json").parseRecord();
-    JsonNode summary = run("instance", "rebuild", module, "--all", "--json").parseRecord();
+    JsonNode rebuilt =
+        run("instance", "rebuild", module, "bus-1", "--json", "--config", "current").parseRecord();
+    JsonNode summary =
+        run("instance", "rebuild", module, "--all", "--json", "--config", "current").parseRecord();
 
     assertThat(decodeField(rebuilt, "previous_state_base64")).isEqualTo("--");
     assertThat(decodeField(rebuilt, "state_base64")).isEqualTo("aa");
     assertThat(summary.get("rebuilt_count").asInt()).isEqualTo(37);
     assertThat(summary.get("changed_count").asInt()).isEqualTo(36);
     assertThat(getState("bus-2")).isEqualTo("aa");
+  }
+
+  @Test
+  void rebuildRunsTheCurrentBinaryWithRecordedConfigurations() throws IOException {
+    deployGuest().assertSuccess();
+    for (String config : List.of("a", "b")) {
+      sendPayloads("truck", "x");
+      setConfig(config).assertSuccess();
+    }
+    sendPayloads("truck", "x");
+    String fixed = writeFile("fixed.wat", GUEST.replace("\"-\"", "\"+\"")).toString();
+    run("module", "deploy", module, fixed).assertSuccess();
+
+    run("instance", "rebuild", module, "--all")
+        .assertFailure("CONFIRMATION_REQUIRED", "--config recorded");
+    assertThat(getState("truck")).isEqualTo("-ab");
+    run("instance", "rebuild", module, "--all", "--config", "recorded").assertSuccess();
+    assertThat(getState("truck")).isEqualTo("+ab");
+
+    String trapsOnA = writeFile("traps.wat", GUEST.replace("const 33", "const 97")).toString();
+    run("module", "deploy", module, trapsOnA).assertSuccess();
+    run("instance", "rebuild", module, "truck", "--config", "recorded")
+        .assertFailure("INVALID_MODULE", "configuration of version");
+    assertThat(getState("truck")).isEqualTo("+ab");
   }
 
   @Test

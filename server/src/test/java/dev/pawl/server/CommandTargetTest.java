@@ -179,6 +179,10 @@ class CommandTargetTest {
             TenantFixture::replaceModule,
             (admin, tenant) -> admin.putInstance(tenant, STREAM, MODULE, KEY, new byte[9], null)),
         createScenario(
+            "migrate",
+            TenantFixture::replaceModule,
+            (admin, tenant) -> admin.migrateInstances(tenant, STREAM, MODULE)),
+        createScenario(
             "evict all",
             TenantFixture::replaceModule,
             (admin, tenant) -> admin.evictInstances(tenant, STREAM, MODULE)),

@@ -21,7 +21,8 @@ public final class LayoutRules {
     for (Version version : module.versions()) {
       // A gap in the numbers marks versions that an accepted loss has removed.
       if (version.number() != expectedNumber
-          || (!version.isExpired() && !module.getCurrentVersion().acceptsLayout(version.layout()))) {
+          || (!version.isExpired()
+              && !module.getCurrentVersion().acceptsLayout(version.layout()))) {
         return true;
       }
       expectedNumber = version.getLastNumber() + 1;

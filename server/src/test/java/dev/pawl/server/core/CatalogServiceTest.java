@@ -2,7 +2,9 @@ package dev.pawl.server.core;
 
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static dev.pawl.server.core.TestCluster.compile;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest;
@@ -111,6 +113,52 @@ class CatalogServiceTest {
     // A round of its own would cost each change three revisions.
     assertThat(cluster.findProcess(leaderId).node.findDefinitions().getRevision() - revisionBefore)
         .isLessThan(2L * streams.size());
+  }
+
+  /** The last deploy would need no counts, if the one before it were not in the same round. */
+  @Test
+  void deployChecksTheLayoutsAfterAnEarlierDeployOfItsRound() {
+    cluster.callCatalog(createDeploy("other"));
+    cluster.callCatalog(createScriptDeploy(""));
+    int streamId = cluster.callCatalog(new DescribeStream("acme", "s")).id();
+    int leaderId = cluster.getCatalogLeaderId();
+    int partition =
+        cluster
+            .findProcess(leaderId)
+            .node
+            .findDefinitions()
+            .getPartitioner()
+            .getPartition(streamId, "k".getBytes(UTF_8));
+    var state = new PartitionRequest.InstanceState("k", "{\"a\":1}".getBytes(UTF_8));
+    int ownerId = cluster.waitUntilHealthy().leaderIdsByGroup().get(partition);
+    var put = new PartitionRequest.PutInstances(streamId, "m", List.of(state), null);
+    ChangeId putId =
+        cluster.callPartition(ownerId, partition, new PartitionRequest.BeginPartitionChange());
+    cluster.await(
+        cluster.submitFrame(
+            ownerId, Principal.OPERATOR, Frames.encodeChange(1, partition, put, putId)));
+    List<DeployModule> requests =
+        List.of(
+            createDeploy("other"),
+            createScriptDeploy("export const stateVersion = 2; export function onUpgrade() {}"),
+            createScriptDeploy("// The next build."));
+    List<ChangeId> changeIds = requests.stream().map(_ -> cluster.beginChange()).toList();
+
+    var replies =
+        IntStream.range(0, requests.size())
+            .mapToObj(
+                index ->
+                    cluster.submitChange(
+                        leaderId, Principal.OPERATOR, requests.get(index), changeIds.get(index)))
+            .toList();
+
+    assertThat(cluster.await(replies.get(1)).isChanged()).isTrue();
+    assertThatThrownBy(() -> cluster.await(replies.get(2))).hasMessageContaining("1 with layout 1");
+  }
+
+  private static DeployModule createScriptDeploy(String exports) {
+    return new DeployModule(
+        "acme", "s", "m", ("export function onMessage() {} " + exports).getBytes(UTF_8), false);
   }
 
   @Test
