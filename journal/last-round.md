@@ -81,7 +81,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [D19](suspected-engine-bugs.md) | tried and failed | `TenantIsolationTest.fullDeadLettersOfOneStreamRefuseNoMessageOfAnother` (fails) |
 | [D23](bug-D23.md) | partly fixed | `LifecycleCommandsTest.importOfAListingKeepsALaterMessage` (fails) |
 | [D24](bug-D24.md) | no bug: an upgrade step | `WrongStateTest.replayExposesAStateThatRelease010ComputedWrongly` |
-| [D26](bug-D26.md) | no fix possible | `LostFileTest.damageToACommitJustBeforeACrashIsReported` (fails) |
+| [D26](bug-D26.md) | fixed in 0.3.0, see [confirmed commits](confirmed-commits.md) | `SoleVoterDamageTest`, `LostFileTest.damageToACommitJustBeforeACrashIsReported` |
 | [engine9/04](bug-D18.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
 | [engine/14](bug-engine-14.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.missedUpgradeIsOneStepOfTheCurrentBinaryAndConfiguration`, `VersionPropertyTest` |

@@ -88,6 +88,12 @@ final class Group {
     return log.getHardState().term();
   }
 
+  /** Returns whether entries commit on this disk alone. */
+  boolean isSoleVoter() {
+    Membership membership = log.getMembership();
+    return membership.voters().size() == 1 && membership.hasQuorum(id -> id == host.nodeId);
+  }
+
   int getLeaderId() {
     return leaderId;
   }

@@ -47,21 +47,29 @@ final class WalSyncer {
       return;
     }
     List<Runnable> callbacks = new ArrayList<>(writtenGroups.size());
+    boolean hasSoleVoter = false;
     for (Group group : writtenGroups) {
+      hasSoleVoter |= group.isSoleVoter();
       callbacks.add(group.prepareSync());
     }
     writtenGroups.clear();
     pendingStartNanos.add(scheduler.getNowNanos());
     scheduler.getStallMonitor().onLogWrite(scheduler.getNowNanos());
     long coveredBytes = writtenBytes;
-    storage.sync(
+    Runnable onDurable =
         () -> {
           durableBytes = coveredBytes;
           scheduler.readClock();
           lastCompletionNanos = scheduler.getNowNanos();
           lastLatencyNanos = lastCompletionNanos - pendingStartNanos.remove();
           callbacks.forEach(Runnable::run);
-        });
+        };
+    // No peer could replace a sole voter's damaged commit, so its loss must at least be reported.
+    if (hasSoleVoter) {
+      storage.syncAndConfirm(onDurable);
+    } else {
+      storage.sync(onDurable);
+    }
   }
 
   /** Returns the age of the oldest sync that has not completed, or 0. */

@@ -54,6 +54,11 @@ final class LoopStorage implements Storage {
   }
 
   @Override
+  public void syncAndConfirm(Runnable onDurable) {
+    wal.syncAndConfirm(onDurable);
+  }
+
+  @Override
   public boolean hasFreeSpace() {
     return node.hasFreeSpace();
   }

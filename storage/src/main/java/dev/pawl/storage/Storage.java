@@ -31,6 +31,12 @@ public interface Storage {
    */
   void sync(Runnable onDurable);
 
+  /**
+   * Like {@link #sync}, and also waits for a later frame that confirms those writes, so that no
+   * start takes damage to them for a torn tail. It costs a second fsync.
+   */
+  void syncAndConfirm(Runnable onDurable);
+
   /** Returns whether the volume has room for new intake. */
   boolean hasFreeSpace();
 

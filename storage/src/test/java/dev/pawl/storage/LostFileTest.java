@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.NoSpaceException;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -254,10 +253,9 @@ class LostFileTest {
   }
 
   @Test
-  @ExpectedFailure(value = "D26", message = "loss of a synced entry is reported")
   void damageToACommitJustBeforeACrashIsReported() {
     LogEntry entry = node.appendEntries(1, 1, 1, PAYLOAD_BYTES).getFirst();
-    node.syncLogs();
+    node.awaitCallback(node.getStorage()::syncAndConfirm);
     node.restart();
 
     node.flipBit("data/wal", entry.payload());

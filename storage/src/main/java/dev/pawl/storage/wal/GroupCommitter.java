@@ -26,6 +26,11 @@ final class GroupCommitter {
     /** Runs when {@code index} reflects exactly the records submitted up to this batch. */
     default void onApplied(WalIndex index) {}
 
+    /** Returns whether {@link #onDurable} also waits for a frame that confirms the records. */
+    default boolean needsConfirmation() {
+      return false;
+    }
+
     /** Runs when those records are durable, on any of the WAL's threads. It must not block. */
     void onDurable();
   }
@@ -56,6 +61,7 @@ final class GroupCommitter {
   private long segmentStartNanos;
   private long windowAdvanceNanos;
   private long markedRecordBytes;
+  private boolean isConfirmationDue;
   private Wal.@Nullable LossListener lossListener;
   private volatile boolean stopped;
 
@@ -183,6 +189,7 @@ final class GroupCommitter {
       recordCount += batch.records.size();
       batch.completion.onApplied(index);
       uncommittedCompletions.add(batch.completion);
+      isConfirmationDue |= batch.completion.needsConfirmation();
     }
     pacer.recordCommit(startNanos, recordCount, writer.getRecordBytes() - startBytes);
   }
@@ -191,7 +198,9 @@ final class GroupCommitter {
     if (!writer.isWritable()) {
       rollSegment(durableStoreSequence.getAsLong());
     }
-    if (writer.isFrameFull()) {
+    if (writer.isFrameFull() && isConfirmationDue) {
+      writer.commit(); // One frame confirms all of these, so their writes can overlap.
+    } else if (writer.isFrameFull()) {
       commitFrame();
     }
     if (writer.isSegmentFull()) {
@@ -205,6 +214,10 @@ final class GroupCommitter {
 
   private void commitFrame() throws IOException {
     writer.commit();
+    if (isConfirmationDue) {
+      isConfirmationDue = false;
+      writer.confirmCommits();
+    }
     if (markedRecordBytes != writer.getRecordBytes()) {
       markedRecordBytes = writer.getRecordBytes();
       writer.runWhenDurable(() -> restartMarker.raisePosition(writer.getDurablePosition()));

@@ -62,6 +62,21 @@ public final class LoopWal {
     submit(() -> loop.execute(onDurable));
   }
 
+  public void syncAndConfirm(Runnable onDurable) {
+    submit(
+        new GroupCommitter.Completion() {
+          @Override
+          public boolean needsConfirmation() {
+            return true;
+          }
+
+          @Override
+          public void onDurable() {
+            loop.execute(onDurable);
+          }
+        });
+  }
+
   void add(WalRecord record) {
     records.add(record);
   }

@@ -217,6 +217,15 @@ final class SegmentWriter implements AutoCloseable {
     tailMarked = true;
   }
 
+  /** Like {@link #markTail}, but on a full disk it waits for space. */
+  void confirmCommits() throws IOException {
+    if (!tailMarked) {
+      awaitDurable();
+      submitFrame();
+      tailMarked = true;
+    }
+  }
+
   /** Waits for all frames in flight. */
   void awaitDurable() throws IOException {
     pipeline.awaitInFlightCount(0);

@@ -117,13 +117,21 @@ final class DurabilityMonitor {
 
     @Override
     public void sync(Runnable onDurable) {
+      storage.sync(trackSync(onDurable));
+    }
+
+    @Override
+    public void syncAndConfirm(Runnable onDurable) {
+      storage.syncAndConfirm(trackSync(onDurable));
+    }
+
+    private Runnable trackSync(Runnable onDurable) {
       List<Append> appends = appendsSinceSync;
       appendsSinceSync = new ArrayList<>();
-      storage.sync(
-          () -> {
-            appends.forEach(DurabilityMonitor.this::markSynced);
-            onDurable.run();
-          });
+      return () -> {
+        appends.forEach(DurabilityMonitor.this::markSynced);
+        onDurable.run();
+      };
     }
 
     private void recordAppend(int groupId, LogEntry entry) {
