@@ -74,7 +74,7 @@ final class Applier implements Replica {
   boolean pollWarm() {
     isWarm =
         isWarm
-            || (group.recovery.isNormal()
+            || (group.recovery.hasCaughtUp()
                 && hasAppliedRecentEntries()
                 && unresolvedCount == 0
                 && stateMachine.isWarm());

@@ -47,6 +47,10 @@ record Electorate(
     return incomingVoters.contains(nodeId) || outgoingVoters.contains(nodeId);
   }
 
+  boolean isVoterOfEachHalf(int nodeId) {
+    return getHalves().allMatch(half -> half.contains(nodeId));
+  }
+
   /** Returns whether the voters that satisfy {@code predicate} are a majority of each half. */
   boolean hasMajority(IntPredicate predicate) {
     return getHalves().allMatch(half -> Membership.hasMajority(half, predicate));

@@ -113,6 +113,9 @@ final class Follower {
       }
       markVerified(entry.index(), append);
     }
+    if (verifiedIndex >= append.commitIndex()) {
+      group.recovery.onCaughtUp();
+    }
     confirmationRound = Math.max(confirmationRound, append.confirmationRound());
     isResponseDue |= append.isResponseRequested();
   }

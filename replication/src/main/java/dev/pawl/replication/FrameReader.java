@@ -96,6 +96,20 @@ final class FrameReader {
       case FrameWriter.POLL_REQUEST -> new PollRequest(readNonNegative(), readNonNegative());
       case FrameWriter.POLL_RESPONSE ->
           new PollResponse(readNonNegative(), VoterState.readFrom(fields), fields.readBoolean());
+      case FrameWriter.PROVEN_POLL_REQUEST ->
+          new PollRequest(readNonNegative(), readNonNegative(), fields.readLong());
+      case FrameWriter.CONFIRMING_POLL_RESPONSE ->
+          new PollResponse(
+              readNonNegative(),
+              VoterState.readFrom(fields),
+              fields.readBoolean(),
+              Electorate.readFrom(fields));
+      case FrameWriter.LINEAGE_REQUEST ->
+          new Message.LineageRequest(readNonNegative(), fields.readLong(), fields.readBoolean());
+      case FrameWriter.LINEAGE_RESPONSE ->
+          new Message.LineageResponse(readNonNegative(), fields.readLong());
+      case FrameWriter.LINEAGE_RESET ->
+          new Message.LineageReset(fields.readCount(), fields.readLong(), fields.readBoolean());
       case FrameWriter.VOTE_REQUEST ->
           new VoteRequest(readPhase(), readPosition(), Electorate.readFrom(fields));
       case FrameWriter.VOTE_RESPONSE ->

@@ -56,6 +56,11 @@ final class FrameWriter {
   static final int HISTORY_REQUEST = 15;
   static final int HISTORY_RESPONSE = 16;
   static final int FREE_SPACE_REPORT = 17;
+  static final int PROVEN_POLL_REQUEST = 24;
+  static final int CONFIRMING_POLL_RESPONSE = 25;
+  static final int LINEAGE_REQUEST = 26;
+  static final int LINEAGE_RESPONSE = 27;
+  static final int LINEAGE_RESET = 28;
 
   /** In place of the time of an empty chunk of history. */
   static final long COMPLETE_HISTORY_MARK = 1;
@@ -114,15 +119,35 @@ final class FrameWriter {
 
   private void writeMessage(Message message) {
     switch (message) {
-      case PollRequest request ->
-          fields
-              .writeByte(POLL_REQUEST)
-              .writeVarint(request.round())
-              .writeVarint(request.membershipVersion());
+      case PollRequest request -> {
+        boolean isProven = request.lineageId() != Lineage.NO_ID;
+        fields.writeByte(isProven ? PROVEN_POLL_REQUEST : POLL_REQUEST);
+        fields.writeVarint(request.round()).writeVarint(request.membershipVersion());
+        if (isProven) {
+          fields.writeLong(request.lineageId());
+        }
+      }
       case PollResponse response -> {
-        fields.writeByte(POLL_RESPONSE).writeVarint(response.round());
-        response.state().writeTo(fields);
+        Electorate confirmation = response.confirmation();
+        fields.writeByte(confirmation == null ? POLL_RESPONSE : CONFIRMING_POLL_RESPONSE);
+        response.state().writeTo(fields.writeVarint(response.round()));
         fields.writeBoolean(response.hasLatentDamage());
+        if (confirmation != null) {
+          confirmation.writeTo(fields);
+        }
+      }
+      case Message.LineageRequest request -> {
+        fields.writeByte(LINEAGE_REQUEST).writeVarint(request.round());
+        fields.writeLong(request.lineageId()).writeBoolean(request.isCounterRequest());
+      }
+      case Message.LineageResponse response ->
+          fields
+              .writeByte(LINEAGE_RESPONSE)
+              .writeVarint(response.round())
+              .writeLong(response.lineageId());
+      case Message.LineageReset reset -> {
+        fields.writeByte(LINEAGE_RESET).writeVarint(reset.nodeId());
+        fields.writeLong(reset.bootId()).writeBoolean(reset.isDone());
       }
       case VoteRequest request -> {
         fields.writeByte(VOTE_REQUEST).writeByte(Message.VotePhase.ALL.indexOf(request.phase()));

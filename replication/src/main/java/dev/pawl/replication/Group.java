@@ -47,6 +47,7 @@ final class Group {
   final DemotionRules demotionRules;
   final Recovery recovery;
   final Election election;
+  final LineageExchange lineages;
   private final SnapshotReceiver snapshotReceiver;
   private final FetchService fetchService = new FetchService(this);
   private HistoryCopy historyCopy;
@@ -78,10 +79,11 @@ final class Group {
     demotionRules = new DemotionRules(this);
     recovery = new Recovery(this);
     election = new Election(this, host);
+    lineages = new LineageExchange(this);
     snapshotReceiver = new SnapshotReceiver(this);
     historyCopy = new HistoryCopy(this);
     recovery.applyDiskEvidence();
-    load(false, () -> {});
+    load(false, recovery::onLoaded);
   }
 
   long getTerm() {
@@ -185,6 +187,9 @@ final class Group {
       case PollResponse response when response.round() == RebuildPoll.ROUND ->
           rebuildPoll.onPollResponse(envelope.senderId(), response);
       case PollResponse response -> recovery.onPollResponse(envelope, response);
+      case Message.LineageRequest request -> lineages.onRequest(envelope, request);
+      case Message.LineageResponse response -> lineages.onResponse(envelope.senderId(), response);
+      case Message.LineageReset reset -> lineages.onReset(envelope, reset);
       case Message.FreeSpaceReport report ->
           host.peers.get(envelope.senderId()).freeBytes = report.freeBytes();
       case FetchRequest request -> fetchService.onRequest(envelope, request);
@@ -228,6 +233,7 @@ final class Group {
       return;
     }
     recovery.onHeartbeatInterval();
+    lineages.onHeartbeatInterval();
     rebuildPoll.onHeartbeatInterval();
     historyCopy.onHeartbeatInterval();
     if (applier != null) {
@@ -265,6 +271,7 @@ final class Group {
       return;
     }
     recovery.process(getMatchIndex());
+    lineages.process();
     if (leader == null) {
       election.process();
     }
@@ -298,6 +305,9 @@ final class Group {
   /** Becomes a follower, with no leader, in a higher term. */
   void adoptTerm(long term) {
     stepDown();
+    if (HistoryEpochs.getEpochOfTerm(term) != HistoryEpochs.getEpochOfTerm(getTerm())) {
+      recovery.onEpochChanged();
+    }
     log.saveHardState(log.getHardState().withTerm(term));
     follower = null;
     leaderId = Replica.NO_NODE;
@@ -312,6 +322,7 @@ final class Group {
     host.handoverPacer.onElectionWon();
     reportEvent(ReplicaEvent.ELECTION_WON, "leads");
     recovery.onTarget(createRecoveryTarget());
+    recovery.onCaughtUp();
   }
 
   void onLeaderLost(String reason) {
@@ -440,6 +451,9 @@ final class Group {
   /** A poll or a pre-vote may come from a removed node, so its term must not depose a leader. */
   private static boolean carriesTerm(Message message) {
     return !(message instanceof PollRequest
+        || message instanceof Message.LineageRequest
+        || message instanceof Message.LineageResponse
+        || message instanceof Message.LineageReset
         || message instanceof Message.HistoryRequest
         || message instanceof Message.HistoryResponse
         || (message instanceof VoteRequest request

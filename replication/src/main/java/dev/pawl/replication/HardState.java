@@ -5,6 +5,7 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's small durable state. The vote is not part of it: after a restart, a replica never
@@ -16,42 +17,53 @@ import java.util.List;
  * @param joinVersion the membership version for which this replica was created empty
  * @param membershipEntries the recent membership entries, so that a restart need not read the log
  *     for them. Each is saved before it is appended, so some may not be in the log.
+ * @param lineage present once the replica has been normal, from cluster version 4
  */
 record HardState(
     long term,
     boolean hasLostData,
     List<Integer> initialVoters,
     long joinVersion,
-    List<MembershipEntry> membershipEntries) {
-  private static final int FORMAT_VERSION = 2;
+    List<MembershipEntry> membershipEntries,
+    @Nullable Lineage lineage) {
+  /** Only a state with a lineage has this version, which release 0.2.0 refuses. */
+  private static final int FORMAT_VERSION = 3;
 
   record MembershipEntry(LogPosition position, Membership membership) {}
 
   HardState withTerm(long term) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
   }
 
   HardState withLostDataFlag(boolean hasLostData) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
   }
 
   HardState withInitialVoters(List<Integer> initialVoters) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
   }
 
   HardState withJoinVersion(long joinVersion) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
   }
 
   HardState withMembershipEntries(List<MembershipEntry> membershipEntries) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
+  }
+
+  HardState withLineage(@Nullable Lineage lineage) {
+    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
   }
 
   byte[] encode() {
-    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(term);
+    WireWriter writer =
+        new WireWriter().writeByte(lineage == null ? 2 : FORMAT_VERSION).writeVarint(term);
     Membership.writeNodeIds(writer, initialVoters);
     writer.writeVarint(joinVersion).writeBoolean(hasLostData);
     LogPosition.ZERO.writeTo(writer); // Only release 0.2.0 uses this field.
+    if (lineage != null) {
+      lineage.writeTo(writer);
+    }
     for (MembershipEntry entry : membershipEntries) {
       entry.position().writeTo(writer);
       writer.writeSized(entry.membership().encode());
@@ -65,7 +77,7 @@ record HardState(
    */
   static HardState decode(byte[] encoded, boolean isLogEmpty) {
     if (encoded.length == 0) {
-      return new HardState(0, true, List.of(), 0, List.of());
+      return new HardState(0, true, List.of(), 0, List.of(), null);
     }
     WireReader reader = new WireReader(encoded);
     int version =
@@ -79,11 +91,12 @@ record HardState(
     if (version > 1) {
       var _ = LogPosition.readFrom(reader);
     }
+    Lineage lineage = version == FORMAT_VERSION ? Lineage.readFrom(reader) : null;
     List<MembershipEntry> entries = new ArrayList<>();
     while (reader.hasRemaining()) {
       LogPosition position = LogPosition.readFrom(reader);
       entries.add(new MembershipEntry(position, Membership.decode(reader.readSized())));
     }
-    return new HardState(term, hasLostData, initialVoters, joinVersion, entries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, entries, lineage);
   }
 }

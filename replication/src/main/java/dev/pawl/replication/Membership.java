@@ -45,6 +45,10 @@ public record Membership(
     return voters.contains(nodeId) || outgoingVoters.contains(nodeId);
   }
 
+  boolean isVoterOfEachHalf(int nodeId) {
+    return voters.contains(nodeId) && (!isJoint() || outgoingVoters.contains(nodeId));
+  }
+
   /** Returns the voters of both halves, in order of preference. */
   public List<Integer> getAllVoters() {
     return isJoint()

@@ -13,7 +13,9 @@ sealed interface Message {
     return !(this instanceof PollRequest
         || this instanceof VoteRequest
         || this instanceof Append
-        || this instanceof HistoryRequest);
+        || this instanceof HistoryRequest
+        || this instanceof LineageRequest
+        || this instanceof LineageReset);
   }
 
   /** Returns whether this is part of an idle group's heartbeats, which need no turn. */
@@ -35,10 +37,39 @@ sealed interface Message {
     };
   }
 
-  /** A recovering or damaged replica asks for the receiver's term and state. */
-  record PollRequest(long round, long membershipVersion) implements Message {}
+  /**
+   * A recovering or damaged replica asks for the receiver's term and state.
+   *
+   * @param lineageId the sender's, if it asks for the confirmation of a {@link RestartProof}
+   */
+  record PollRequest(long round, long membershipVersion, long lineageId) implements Message {
+    PollRequest(long round, long membershipVersion) {
+      this(round, membershipVersion, Lineage.NO_ID);
+    }
+  }
 
-  record PollResponse(long round, VoterState state, boolean hasLatentDamage) implements Message {}
+  /** {@code confirmation} is the sender's electorate, if it confirms the request's lineage. */
+  record PollResponse(
+      long round, VoterState state, boolean hasLatentDamage, @Nullable Electorate confirmation)
+      implements Message {
+    PollResponse(long round, VoterState state, boolean hasLatentDamage) {
+      this(round, state, hasLatentDamage, null);
+    }
+  }
+
+  /**
+   * A normal replica, whose lineage is {@code lineageId}, asks for the receiver's. The receiver
+   * answers only if it is normal, and then makes a counter-request.
+   */
+  record LineageRequest(long round, long lineageId, boolean isCounterRequest) implements Message {}
+
+  record LineageResponse(long round, long lineageId) implements Message {}
+
+  /**
+   * A {@link ProxyPoll} for the boot {@code bootId} of {@code nodeId} asks a voter to forget that
+   * node's lineage. The answer has {@code isDone} set.
+   */
+  record LineageReset(int nodeId, long bootId, boolean isDone) implements Message {}
 
   /** The phases of an election, in order. */
   enum VotePhase {

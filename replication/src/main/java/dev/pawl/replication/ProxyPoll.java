@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The leader notes the boot of each other voter, and all of those boots then confirm a new round
  * as normal replicas. So at one moment after the follower's start, all were running with no higher
  * term. If they are a quorum, the follower's own poll would have completed with those answers. Its
- * {@link RecoveryTarget} then names only the leader as a voter to poll.
+ * {@link RecoveryTarget} then names only the leader as a voter to poll. Like those answers, each
+ * voter first forgets the follower's {@link Lineage}.
  */
 final class ProxyPoll {
   /** A follower that has caught up normally completes its own poll in two round trips. */
@@ -46,7 +47,10 @@ final class ProxyPoll {
       if (!electorate.equals(polledElectorate) || !hasSameBoots(leader)) {
         startRound(leader, electorate);
       } else if (bootIdsByVoterId.keySet().stream()
-          .allMatch(id -> leader.hasConfirmed(id, round))) {
+          .allMatch(
+              id ->
+                  group.lineages.requireReset(id, followerId, getBootId(leader, followerId))
+                      && leader.hasConfirmed(id, round))) {
         confirmedElectorate = electorate;
       }
     }

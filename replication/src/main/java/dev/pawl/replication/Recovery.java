@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <p>If most of the polled voters are recovering too, all of those may have forgotten that the
  * group has moved away from them. Such a poll completes only with a {@link SettledMembership} from
  * outside the group that does not supersede it.
+ *
+ * <p>A replica with a {@link RestartProof} is instead normal as soon as peers confirm that. Its
+ * requests ask for confirmations, and count toward no poll. It gives the proof up only once the
+ * answers show that a poll would complete.
  */
 final class Recovery {
   private final Group group;
@@ -41,7 +45,9 @@ final class Recovery {
   private final Set<Integer> normalNodeIds = new HashSet<>();
   private @Nullable SettledMembership settledMembership;
   private @Nullable RecoveryTarget target;
+  private @Nullable RestartProof proof;
   private boolean isNormal;
+  private boolean isBehindAfterProof;
   private boolean isRoundDue;
   private boolean isDiskOld;
   private boolean isSnapshotRequestAnswered;
@@ -62,8 +68,31 @@ final class Recovery {
     }
   }
 
+  /** Call it once, when the replica has read its store. */
+  void onLoaded() {
+    if (isNormal || log.findLineage() == null) {
+      return;
+    }
+    Electorate electorate = log.getMembership().getElectorate();
+    if (electorate.isVoterOfEachHalf(group.host.nodeId)) {
+      proof = new RestartProof(group.host.nodeId, electorate);
+      requirePoll(electorate);
+    } else {
+      log.saveLineage(null);
+    }
+  }
+
   boolean isNormal() {
     return isNormal;
+  }
+
+  /** Returns whether this replica is normal, and has had all committed entries since its start. */
+  boolean hasCaughtUp() {
+    return isNormal && !isBehindAfterProof;
+  }
+
+  void onCaughtUp() {
+    isBehindAfterProof = false;
   }
 
   /**
@@ -85,9 +114,16 @@ final class Recovery {
     return createVoterState(isNormal);
   }
 
-  /** Returns the state of a vote for a candidate whose log ends at {@code candidateLast}. */
+  /**
+   * Returns the state of a vote for a candidate whose log ends at {@code candidateLast}. If that
+   * precedes the term's history epoch, an override may have replaced this voter.
+   */
   VoterState getVoterState(LogPosition candidateLast) {
-    return createVoterState(isNormalVoterFor(candidateLast));
+    boolean isEpochKnown =
+        HistoryEpochs.getEpochOfTerm(candidateLast.term())
+                == HistoryEpochs.getEpochOfTerm(group.getTerm())
+            || rules.getOverrideEpoch() != 0;
+    return createVoterState(isEpochKnown && isNormalVoterFor(candidateLast));
   }
 
   /**
@@ -129,11 +165,15 @@ final class Recovery {
     if (!isNormal && !isDiskOld && group.host.diskEvidence.isOldGroup().test(group.id)) {
       isDiskOld = true;
       log.setLostDataFlag();
+      dropProof();
       completedPolls.clear();
     }
   }
 
-  /** Returns whether a witness that is running may be about to prove this replica's disk old. */
+  /**
+   * Returns whether a witness that is running may be about to prove this replica's disk old. A
+   * proven replica does not wait for one that it cannot reach.
+   */
   private boolean isAwaitingDiskEvidence() {
     DiskEvidence evidence = group.host.diskEvidence;
     return !isNormal
@@ -142,8 +182,9 @@ final class Recovery {
             || evidence.silentWitnessIds().stream()
                 .anyMatch(
                     id ->
-                        group.host.peers.hasSentFrameWithin(
-                            id, group.host.config.electionTimeoutMillis())));
+                        proof == null
+                            && group.host.peers.hasSentFrameWithin(
+                                id, group.host.config.electionTimeoutMillis())));
   }
 
   @Nullable SettledMembership getSettledMembership() {
@@ -184,6 +225,12 @@ final class Recovery {
     }
   }
 
+  /** The group has continued under an override, so no peer knows what it has done since. */
+  void onEpochChanged() {
+    dropProof();
+    log.forgetLineages(_ -> true);
+  }
+
   void onTermChanged() {
     isSnapshotRequestAnswered = false;
     target = null;
@@ -193,9 +240,17 @@ final class Recovery {
     if (isAwaitingDiskEvidence()) {
       return;
     }
+    if (request.lineageId() == Lineage.NO_ID && request.round() != RebuildPoll.ROUND) {
+      group.lineages.forgetPeer(envelope.senderId());
+    }
+    Electorate confirmation =
+        group.lineages.isCurrent(envelope.senderId(), request.lineageId())
+            ? log.getMembership().getElectorate()
+            : null;
     group.reply(
         envelope,
-        new PollResponse(request.round(), getVoterState(), group.store.hasLatentDamage()));
+        new PollResponse(
+            request.round(), getVoterState(), group.store.hasLatentDamage(), confirmation));
     // The sender may have been down, or still loading, when this replica last asked it.
     isRoundDue |= !poll.hasAnswered(envelope.senderId()) && isAwaited(envelope.senderId());
   }
@@ -203,6 +258,9 @@ final class Recovery {
   void onPollResponse(Envelope envelope, PollResponse response) {
     if (response.state().isNormal()) {
       normalNodeIds.add(envelope.senderId());
+    }
+    if (proof != null && response.confirmation() != null) {
+      proof.addConfirmation(envelope.senderId(), response.confirmation(), group.host.getNowNanos());
     }
     isRoundDue |= poll.recordAnswer(envelope.senderId(), envelope.senderBootId(), response);
   }
@@ -214,6 +272,12 @@ final class Recovery {
   /** {@code matchIndex} is the end of the current leader's entries that are durable here. */
   void process(long matchIndex) {
     if (isNormal) {
+      return;
+    }
+    if (isProofConfirmed()) {
+      group.election.onPollCompleted();
+      isBehindAfterProof = true;
+      finish("has resumed from a proven restart");
       return;
     }
     if (overrideEpoch != rules.getOverrideEpoch()) {
@@ -228,14 +292,49 @@ final class Recovery {
         && (predecessorLastPosition != null || completedPolls.contains(target.electorate()))
         && matchIndex >= target.lastIndex()) {
       log.clearLostDataFlag();
-      isNormal = !log.isFlaggedOnDisk();
       pendingPolls.clear();
-      if (isNormal) {
-        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(group.host.getNowNanos() - startNanos);
-        group.reportEvent(ReplicaEvent.RECOVERED, "has recovered in " + elapsedMillis + " ms");
+      if (!log.isFlaggedOnDisk()) {
+        finish("has recovered");
       }
     } else if (isRoundDue) {
       sendRound();
+    }
+  }
+
+  private void finish(String description) {
+    isNormal = true;
+    proof = null;
+    pendingPolls.clear();
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(group.host.getNowNanos() - startNanos);
+    group.reportEvent(ReplicaEvent.RECOVERED, description + " in " + elapsedMillis + " ms");
+  }
+
+  /**
+   * Replicas that an accepted loss has given up, or whose markers have all stayed behind, confirm
+   * one another. So restarted replicas alone first let the witnesses and the other voters object,
+   * and those of a partition also the catalog.
+   */
+  private boolean isProofConfirmed() {
+    if (proof == null || !proof.isConfirmed(log.getMembership().getElectorate())) {
+      return false;
+    }
+    Electorate electorate = proof.getStartElectorate();
+    return normalNodeIds.stream().anyMatch(proof::hasConfirmationOf)
+        || (!isAwaitingDiskEvidence()
+            && (group.id == ReplicaHost.CATALOG_GROUP_ID || isConfirmed(electorate))
+            && (findMissingNodeIds(electorate.getVoters()).isEmpty()
+                || group.host.getNowNanos() - proof.getLastConfirmationNanos()
+                    >= group.host.electionTimeoutNanos / 2));
+  }
+
+  /** Each voter must then answer a request that makes it forget the lineage. */
+  private void dropProof() {
+    if (proof != null) {
+      proof = null;
+      log.saveLineage(null);
+      poll.clearAnswers();
+      isRoundDue = true;
+      group.activate();
     }
   }
 
@@ -328,6 +427,10 @@ final class Recovery {
     if (verdict == Verdict.INSUFFICIENT) {
       return;
     }
+    if (proof != null) {
+      dropProof();
+      return;
+    }
     pendingPolls.remove(electorate);
     completedPolls.add(electorate);
     if (verdict == Verdict.OVERRIDDEN && !rules.isOverrideTerm()) {
@@ -410,7 +513,9 @@ final class Recovery {
   private void sendRound() {
     isRoundDue = false;
     long version = pendingPolls.stream().mapToLong(Electorate::version).max().orElse(0);
-    PollRequest request = new PollRequest(poll.startRound(), version);
+    Lineage lineage = log.findLineage();
+    PollRequest request =
+        new PollRequest(poll.startRound(), version, lineage == null ? Lineage.NO_ID : lineage.id());
     pendingPolls.stream()
         .flatMap(electorate -> getPolledNodeIds(electorate).stream())
         .filter(nodeId -> nodeId != group.host.nodeId)

@@ -145,6 +145,8 @@ public final class ReplicaHost {
       group.close();
     }
     context.storage.deleteGroup(groupId);
+    // A successor answers polls, after which the deleted replica must confirm no lineage.
+    context.storage.requireSyncForContinuity();
     context.overrides.onGroupRemoved(groupId);
     replicaBootId++;
   }
@@ -203,6 +205,11 @@ public final class ReplicaHost {
    */
   public void setHistoryCopyEnabled(boolean isEnabled) {
     context.isHistoryCopyEnabled = isEnabled;
+  }
+
+  /** Lets replicas resume after a {@linkplain RestartProof proven restart}, from now on. */
+  public void enableProvenRestarts() {
+    context.isProvenRestartEnabled = true;
   }
 
   /** Sets whether followers report their free space to their leaders, which is off by default. */

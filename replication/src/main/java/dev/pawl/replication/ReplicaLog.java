@@ -6,13 +6,17 @@ import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's log and hard state: what is written, durable and committed, and who the members are.
  */
 final class ReplicaLog {
+  private final int nodeId;
   private final GroupLog wal;
   private final WalSyncer walSyncer;
   private final Scheduler scheduler;
@@ -31,6 +35,9 @@ final class ReplicaLog {
   private long releasedIndex;
   private long truncationCount;
   private long appendedBytes;
+  private long lineageWriteCount;
+  private long durableLineageWriteCount;
+  private long lineageRound;
 
   /** Creates a log that is unusable until {@link #load}; {@code onWrite} must schedule a sync. */
   ReplicaLog(HostContext host, GroupLog wal, Runnable onWrite) {
@@ -40,7 +47,12 @@ final class ReplicaLog {
     scheduler = host.scheduler;
     cache = new EntryCache(host);
     hardState = HardState.decode(wal.getHardState(), wal.getLastIndex() == 0);
+    Lineage lineage = hardState.lineage();
+    if (lineage != null && lineage.continuityId() != host.storage.getContinuityId()) {
+      hardState = hardState.withLineage(null);
+    }
     durableHardState = hardState;
+    nodeId = host.nodeId;
   }
 
   /**
@@ -50,6 +62,11 @@ final class ReplicaLog {
   void load(StoreCut cut, boolean isSnapshot) {
     LogPosition position = cut.position();
     if (isSnapshot || !contains(position)) {
+      if (!isSnapshot && position.index() < wal.getBaseIndex()) {
+        // The store is an older copy than the WAL.
+        saveLineage(null);
+      }
+      forgetLineages(_ -> true);
       wal.reset(position.index(), position.term());
       onWrite.run();
     }
@@ -79,6 +96,38 @@ final class ReplicaLog {
     onWrite.run();
   }
 
+  @Nullable Lineage findLineage() {
+    return hardState.lineage();
+  }
+
+  void saveLineage(@Nullable Lineage lineage) {
+    if (!Objects.equals(lineage, hardState.lineage())) {
+      lineageWriteCount++;
+      saveHardState(hardState.withLineage(lineage));
+    }
+  }
+
+  void forgetLineages(IntPredicate isForgottenPeer) {
+    lineageRound++;
+    Lineage lineage = hardState.lineage();
+    if (lineage != null) {
+      saveLineage(lineage.withoutPeers(isForgottenPeer));
+    }
+  }
+
+  /** Returns a number that changes with each call of {@link #forgetLineages}. */
+  long getLineageRound() {
+    return lineageRound;
+  }
+
+  long getLineageWriteCount() {
+    return lineageWriteCount;
+  }
+
+  boolean isLineageDurable() {
+    return durableLineageWriteCount == lineageWriteCount;
+  }
+
   /** Lets a group that has no membership yet start with {@code voters}. */
   void saveInitialVoters(List<Integer> voters) {
     if (wal.getLastIndex() == 0 && hardState.initialVoters().isEmpty()) {
@@ -102,6 +151,7 @@ final class ReplicaLog {
 
   void setLostDataFlag() {
     saveHardState(hardState.withLostDataFlag(true));
+    saveLineage(null);
   }
 
   void clearLostDataFlag() {
@@ -197,8 +247,10 @@ final class ReplicaLog {
     HardState writtenHardState = hardState;
     long lastIndex = wal.getLastIndex();
     long expectedTruncationCount = truncationCount;
+    long writtenLineageCount = lineageWriteCount;
     return () -> {
       durableHardState = writtenHardState;
+      durableLineageWriteCount = writtenLineageCount;
       if (truncationCount == expectedTruncationCount) {
         durableIndex = lastIndex;
       }
@@ -302,8 +354,11 @@ final class ReplicaLog {
     List<MembershipEntry> entries = new ArrayList<>(hardState.membershipEntries());
     entries.removeIf(listed -> listed.position().index() < committedIndex);
     LogPosition position = new LogPosition(entry.term(), entry.index());
-    entries.add(new MembershipEntry(position, Membership.decode(entry.payload())));
+    Membership membership = Membership.decode(entry.payload());
+    entries.add(new MembershipEntry(position, membership));
     saveHardState(hardState.withMembershipEntries(entries));
+    forgetLineages(
+        id -> !membership.isVoterOfEachHalf(id) || !membership.isVoterOfEachHalf(nodeId));
   }
 
   private void findLatestMembership() {

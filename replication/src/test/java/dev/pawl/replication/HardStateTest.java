@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.replication.HardState.MembershipEntry;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HardStateTest {
@@ -16,9 +17,12 @@ class HardStateTest {
 
   @Test
   void everyFieldSurvivesEncoding() {
-    HardState state = new HardState(1L << 60, true, List.of(3, 1), 7, ENTRIES);
+    HardState state = new HardState(1L << 60, true, List.of(3, 1), 7, ENTRIES, null);
+    HardState proven = state.withLineage(new Lineage(-8, 9, Map.of(1, -10L, 3, 11L)));
 
     assertThat(HardState.decode(state.encode(), false)).isEqualTo(state);
+    assertThat(state.encode()[0]).as("the version that release 0.2.0 reads").isEqualTo((byte) 2);
+    assertThat(HardState.decode(proven.encode(), false)).isEqualTo(proven);
     assertThat(HardState.decode(state.withLostDataFlag(false).encode(), true).hasLostData())
         .isFalse();
   }
@@ -29,7 +33,7 @@ class HardStateTest {
     byte[] rejoining = HexFormat.of().parseHex("01050003");
 
     assertThat(HardState.decode(bootstrapped, true))
-        .isEqualTo(new HardState(5, false, List.of(1, 2), 0, ENTRIES));
+        .isEqualTo(new HardState(5, false, List.of(1, 2), 0, ENTRIES, null));
     assertThat(HardState.decode(rejoining, true).hasLostData()).isTrue();
     assertThat(HardState.decode(rejoining, false).hasLostData()).isFalse();
   }

@@ -52,6 +52,8 @@ final class Simulation {
         random.nextInt(4) == 0 ? ReplicationConfig.DEFAULT : TestCluster.SMALL_CONFIG;
     cluster = new TestCluster(random.nextLong(), nodeCount, config);
     cluster.usesReferences = seed % 2 == 0;
+    cluster.keepsMarkerBesideOldDisk = seed % 3 == 0;
+    cluster.hasCatalog = true;
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       List<Integer> voters = drawVoters();
       placements.add(new TestPlacement(groupId, voters, voters, 0));
@@ -232,10 +234,17 @@ final class Simulation {
     if (!node.isUp()) {
       return;
     }
-    if (random.nextBoolean()) {
-      node.kill();
-    } else {
-      node.powerOff();
+    switch (random.nextInt(4)) {
+      case 0 -> node.kill();
+      case 1 -> node.powerOff();
+      case 2 -> node.killProcess();
+      default -> {
+        if (random.nextInt(3) == 0) {
+          addDiskCopy(node, node.moveToOtherMachine());
+        } else {
+          node.killProcess();
+        }
+      }
     }
     scheduleRepair(node::start);
   }
@@ -255,7 +264,11 @@ final class Simulation {
   }
 
   private void copyDisk(TestNode node) {
-    diskCopiesByNodeId.computeIfAbsent(node.id, id -> new ArrayList<>()).add(node.disk.copy());
+    addDiskCopy(node, node.disk.copy());
+  }
+
+  private void addDiskCopy(TestNode node, SimulatedDisk.Copy copy) {
+    diskCopiesByNodeId.computeIfAbsent(node.id, id -> new ArrayList<>()).add(copy);
   }
 
   private void loseData(TestNode node) {

@@ -34,6 +34,12 @@ final class TestCluster {
   /** Whether flushes refer to the log wherever they may. */
   boolean usesReferences;
 
+  /** Whether an old disk is put back without a reboot. */
+  boolean keepsMarkerBesideOldDisk;
+
+  /** Whether replicas get a settled membership before a poll needs it. */
+  boolean hasCatalog;
+
   private long lastHistoryEpoch;
 
   TestCluster(long seed, int nodeCount, ReplicationConfig config) {

@@ -50,21 +50,43 @@ final class TestNode implements Clock, ReplicaListener {
             (receiverId, frame) -> cluster.network.send(id, receiverId, frame),
             this::createMachine,
             this);
+    host.enableProvenRestarts();
     storage.getRecoveredGroupIds().forEach(getHost()::openGroup);
   }
 
   /** Cuts the power, which the peers notice only as silence. */
   void powerOff() {
     disk.crash();
+    endProcess();
+  }
+
+  /** Ends the process, but not its machine, so the restart marker stays. */
+  void killProcess() {
+    disk.kill();
+    endProcess();
+    closeConnections();
+  }
+
+  /** Like {@link #killProcess}; see {@link SimulatedDisk#moveToOtherMachine}. */
+  SimulatedDisk.Copy moveToOtherMachine() {
+    killProcess();
+    return disk.moveToOtherMachine();
+  }
+
+  private void endProcess() {
     host = null;
     isPaused = false;
     inbox.clear();
     machinesByGroupId.clear();
   }
 
-  /** Ends the process, and closes its connections. */
+  /** Cuts the power, and closes the process's connections. */
   void kill() {
     powerOff();
+    closeConnections();
+  }
+
+  private void closeConnections() {
     cluster.getNodes().forEach(peer -> cluster.network.closeConnection(id, peer.id));
   }
 
@@ -73,8 +95,17 @@ final class TestNode implements Clock, ReplicaListener {
     start();
   }
 
+  void restartProcess() {
+    killProcess();
+    start();
+  }
+
   void restartWithDisk(SimulatedDisk.Copy copy) {
-    kill();
+    if (cluster.keepsMarkerBesideOldDisk) {
+      killProcess();
+    } else {
+      kill();
+    }
     disk.restore(copy);
     start();
   }
@@ -262,7 +293,7 @@ final class TestNode implements Clock, ReplicaListener {
 
   /** Stands in for a catalog that supersedes no membership. */
   private void confirmMembership(int groupId) {
-    if (!host.getUnconfirmedVoterIds(groupId).isEmpty()) {
+    if (!host.getUnconfirmedVoterIds(groupId).isEmpty() || cluster.hasCatalog) {
       host.confirmMembership(groupId, SettledMembership.INITIAL);
     }
   }

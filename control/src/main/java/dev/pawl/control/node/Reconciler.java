@@ -82,6 +82,9 @@ public final class Reconciler {
     host.setFreeSpaceReportEnabled(catalog.isEnabled(ClusterFeature.FREE_SPACE_REPORTS));
     host.setHistoryCopyEnabled(catalog.isEnabled(ClusterFeature.HISTORY_COPIES));
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
+    if (catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {
+      host.enableProvenRestarts();
+    }
     if (!hasOpenedRecovered) {
       hasOpenedRecovered = true;
       getAssignments(catalog)

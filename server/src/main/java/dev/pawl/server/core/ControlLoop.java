@@ -380,6 +380,9 @@ final class ControlLoop implements NodeLoop {
     publishedVersion = catalog.getVersion();
     isPublishedAsCurrent = isCurrent;
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
+    if (catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {
+      host.enableProvenRestarts();
+    }
     partitionLoops.publishCatalog(catalog, isCurrent, identities.isInitialBoot());
     if (isCurrent && membershipRevision != catalog.getCounters().routingRevision()) {
       membershipRevision = catalog.getCounters().routingRevision();

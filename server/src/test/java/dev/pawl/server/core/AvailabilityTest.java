@@ -254,20 +254,29 @@ class AvailabilityTest {
 
   @Test
   void catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst() {
-    checkCatalogResumesAfterSlowStops(1);
+    checkCatalogResumesAfterSlowStops(1, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3", "6"})
+  void catalogOfSixProcessesThatWereStoppedSlowlyResumesWithoutAny(int missingId) {
+    checkCatalogResumesAfterSlowStops(missingId, false);
   }
 
   @Test
   @ExpectedFailure(value = "history/04", message = "catalog leader without node 6")
   void catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast() {
-    checkCatalogResumesAfterSlowStops(6);
+    checkCatalogResumesAfterSlowStops(6, true);
   }
 
-  private static void checkCatalogResumesAfterSlowStops(int missingId) {
+  private static void checkCatalogResumesAfterSlowStops(int missingId, boolean reboots) {
     TestCluster cluster = TestCluster.createHealthy(6, 2);
     for (int nodeId = 1; nodeId <= 6; nodeId++) {
       cluster.events.runFor(5_000);
-      stopAsPlanned(cluster, nodeId);
+      stopProcessAsPlanned(cluster, nodeId);
+      if (reboots) {
+        cluster.getDisk(nodeId).crash();
+      }
     }
 
     IntStream.rangeClosed(1, 6).filter(nodeId -> nodeId != missingId).forEach(cluster::start);
@@ -294,16 +303,21 @@ class AvailabilityTest {
 
   @Test
   void catalogOfSixNodesInUnevenZonesResumesWithoutOne() {
-    checkCatalogResumesInUnevenZones(4);
+    checkCatalogResumesInUnevenZones(4, true);
+  }
+
+  @Test
+  void catalogOfSixProcessesInUnevenZonesResumesWithoutAVoter() {
+    checkCatalogResumesInUnevenZones(6, false);
   }
 
   @Test
   @ExpectedFailure(value = "replication3/06", message = "catalog leader without node 6")
   void catalogOfSixNodesInUnevenZonesResumesWithoutAVoter() {
-    checkCatalogResumesInUnevenZones(6);
+    checkCatalogResumesInUnevenZones(6, true);
   }
 
-  private static void checkCatalogResumesInUnevenZones(int missingId) {
+  private static void checkCatalogResumesInUnevenZones(int missingId, boolean reboots) {
     TestCluster cluster = new TestCluster(0);
     cluster.zonesByNode.putAll(Map.of(1, "a", 2, "a", 3, "a", 4, "a", 5, "b", 6, "c"));
     IntStream.rangeClosed(1, 6).forEach(cluster::start);
@@ -314,7 +328,9 @@ class AvailabilityTest {
             PARTITION_COUNT));
     cluster.waitUntilHealthy();
 
-    restartAllExcept(cluster, 6, missingId);
+    cluster.events.runFor(2_000);
+    IntStream.rangeClosed(1, 6).forEach(reboots ? cluster::kill : cluster::killProcess);
+    IntStream.rangeClosed(1, 6).filter(nodeId -> nodeId != missingId).forEach(cluster::start);
     cluster.events.runFor(30_000);
 
     assertThat(cluster.waitUntil(_ -> true).getCatalogLeaderId())
@@ -381,10 +397,27 @@ class AvailabilityTest {
 
   @Test
   @ExpectedFailure(value = "loss9/02", message = "leaders after the crash")
-  void groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate() {
+  void groupsRecoverFromARebootBesideARunningNodeWithAnExpiredCertificate() {
     TestCluster cluster = crashNode1BesideAnExpiredCertificate();
 
     cluster.events.runFor(20_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .isNotEmpty()
+        .as("leaders after the crash")
+        .doesNotContain(0);
+  }
+
+  @Test
+  void groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    expireCertificateOfNode3(cluster);
+    restartBesideNode3(cluster, 2);
+
+    cluster.killProcess(1);
+    cluster.cutDirection(1, 3);
+    cluster.start(1);
+    cluster.events.runFor(5_000);
 
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
         .isNotEmpty()
@@ -457,8 +490,13 @@ class AvailabilityTest {
   }
 
   private static void stopAsPlanned(TestCluster cluster, int nodeId) {
+    stopProcessAsPlanned(cluster, nodeId);
+    cluster.getDisk(nodeId).crash();
+  }
+
+  private static void stopProcessAsPlanned(TestCluster cluster, int nodeId) {
     cluster.events.runUntil(cluster.findProcess(nodeId).node.prepareStop()::isDone, 13_000);
-    cluster.kill(nodeId);
+    cluster.killProcess(nodeId);
   }
 
   private static SimulatedDisk.Copy copyDiskAndWriteMore(TestCluster cluster, int nodeId) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,14 +114,12 @@ class DiskDamageTest {
   @CsvSource({"1, 1", "3, 1", "3, 2"})
   void damagedLastCommitsLeaveOlderDataAndNeedAnIntactMajority(int nodeCount, int damagedCount) {
     TestCluster cluster = createCluster(nodeCount);
-    cluster.callCatalog(new CreateTenant("newest"));
-    cluster.events.runFor(1_000);
+    String tenant = createTenantInActiveSegments(cluster, damagedCount);
 
     for (int nodeId = 1; nodeId <= damagedCount; nodeId++) {
       cluster.kill(nodeId);
       SimulatedDisk disk = cluster.getDisk(nodeId);
-      Path segment = listFiles(disk, ".wal").reversed().get(1);
-      disk.flipBit(segment, new String(disk.readFile(segment), ISO_8859_1).indexOf("newest"));
+      disk.flipBit(getActiveSegment(disk), findInActiveSegment(disk, tenant));
       cluster.start(nodeId);
     }
 
@@ -133,6 +133,29 @@ class DiskDamageTest {
     cluster.waitUntilHealthy();
     assertThat(cluster.callCatalog(new ListTenants()).tenants())
         .hasSizeBetween(nodeCount == 1 ? 1 : 2, 2);
+  }
+
+  /** A segment may be sealed at any time, after which its commits are no longer the last. */
+  private static String createTenantInActiveSegments(TestCluster cluster, int lastNodeId) {
+    for (int attempt = 0; attempt < 20; attempt++) {
+      String tenant = "newest-" + attempt;
+      cluster.callCatalog(new CreateTenant(tenant));
+      cluster.events.runFor(1_000);
+      if (IntStream.rangeClosed(1, lastNodeId)
+          .allMatch(nodeId -> findInActiveSegment(cluster.getDisk(nodeId), tenant) >= 0)) {
+        return tenant;
+      }
+      cluster.callCatalog(new RemoveTenant(tenant));
+    }
+    throw new AssertionError("no tenant has stayed in the active segments for a second");
+  }
+
+  private static Path getActiveSegment(SimulatedDisk disk) {
+    return listFiles(disk, ".wal").reversed().get(1);
+  }
+
+  private static int findInActiveSegment(SimulatedDisk disk, String text) {
+    return new String(disk.readFile(getActiveSegment(disk)), ISO_8859_1).indexOf(text);
   }
 
   private static TestCluster createCluster(int nodeCount) {

@@ -13,12 +13,18 @@ import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the disks' marks prove when nodes restart. */
+/** What the disks' marks and the restart markers prove when nodes restart. */
+@ParameterizedClass(name = "keepsMarkers={0}")
+@ValueSource(booleans = {false, true})
 class OldDiskTest {
+  @Parameter private boolean keepsMarkers;
   private TestCluster cluster;
 
   @ParameterizedTest
@@ -27,7 +33,7 @@ class OldDiskTest {
     createCluster(3);
     List<SimulatedDisk.Copy> oldDisks = copyDisks();
     createTenant("witnessed");
-    cluster.kill(3);
+    stop(3);
     createTenant("last");
     List<SimulatedDisk.Copy> currentDisks = copyDisks();
 
@@ -62,7 +68,7 @@ class OldDiskTest {
     createTenant("witnessed");
     assertThat(getStatus(2).recoveringGroupIds()).isNotEmpty();
 
-    List.of(2, 3).forEach(cluster::kill);
+    List.of(2, 3).forEach(this::stop);
     cluster.heal();
     cluster.getDisk(2).restore(oldDisk);
     cluster.start(2);
@@ -84,7 +90,7 @@ class OldDiskTest {
     }
     assertThat(getStatus(2).hasRecovered()).isFalse();
 
-    List.of(2, 3).forEach(cluster::kill);
+    List.of(2, 3).forEach(this::stop);
     cluster.start(2);
     cluster.events.runFor(2_000);
 
@@ -102,7 +108,7 @@ class OldDiskTest {
     cluster.events.runFor(20_000);
     createTenant("kept");
 
-    List.of(1, 2, 3).forEach(cluster::kill);
+    List.of(1, 2, 3).forEach(this::stop);
     cluster.getDisk(1).restore(oldDisk);
     cluster.start(1);
     cluster.events.runFor(5_000);
@@ -137,12 +143,20 @@ class OldDiskTest {
     createTenant("witnessed");
 
     cluster.wipe(3);
-    restartWithDisks(oldDisks);
+    restartWithDisks(oldDisks, cluster::kill);
     cluster.start(3);
     cluster.events.runFor(20_000);
 
     cluster.waitUntilHealthy();
     assertThat(cluster.callCatalog(new ListTenants()).tenants()).isEmpty();
+  }
+
+  private void stop(int nodeId) {
+    if (keepsMarkers) {
+      cluster.killProcess(nodeId);
+    } else {
+      cluster.kill(nodeId);
+    }
   }
 
   private void createCluster(int nodeCount) {
@@ -164,7 +178,11 @@ class OldDiskTest {
   }
 
   private void restartWithDisks(List<SimulatedDisk.Copy> disks) {
-    List.of(1, 2).forEach(cluster::kill);
+    restartWithDisks(disks, this::stop);
+  }
+
+  private void restartWithDisks(List<SimulatedDisk.Copy> disks, Consumer<Integer> stopNode) {
+    List.of(1, 2).forEach(stopNode);
     for (int nodeId : List.of(1, 2)) {
       cluster.getDisk(nodeId).restore(disks.get(nodeId - 1));
       cluster.start(nodeId);

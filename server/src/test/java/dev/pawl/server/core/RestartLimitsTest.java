@@ -58,13 +58,40 @@ class RestartLimitsTest {
   }
 
   @Test
+  void twoProcessesRestartBesideANodeThatIsDown() {
+    List.of(1, 2, 3).forEach(cluster::killProcess);
+
+    List.of(1, 2).forEach(cluster::start);
+
+    cluster.events.runFor(3_000);
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).hasSize(2).doesNotContain(0);
+  }
+
+  @Test
   @ExpectedFailure(value = "D4", message = "catalog leader")
-  void twoIntactNodesRestartBesideANodeThatIsDown() {
+  void twoMachinesRebootBesideANodeThatIsDown() {
     List.of(1, 2, 3).forEach(cluster::kill);
 
     List.of(1, 2).forEach(cluster::start);
 
     assertThat(getStatusAfterRecovery().getCatalogLeaderId()).as("catalog leader").isIn(1, 2);
+  }
+
+  @Test
+  void markersExposeOldDisksOfWhichNoRunningNodeKnows() {
+    Map<Integer, SimulatedDisk.Copy> oldDisks =
+        Map.of(1, cluster.getDisk(1).copy(), 2, cluster.getDisk(2).copy());
+    cluster.callCatalog(new CreateTenant(TENANT));
+    cluster.events.runFor(50);
+
+    cluster.wipe(3);
+    List.of(1, 2).forEach(cluster::killProcess);
+    oldDisks.forEach((nodeId, disk) -> cluster.getDisk(nodeId).restore(disk));
+    List.of(1, 2, 3).forEach(cluster::start);
+
+    ClusterStatus status = getStatusAfterRecovery();
+    assertThat(status.getCatalogLeaderId()).isZero();
+    assertThat(status.blockers()).isNotEmpty().allMatch(ClusterStatus.Blocker::needsAcceptedLoss);
   }
 
   /**

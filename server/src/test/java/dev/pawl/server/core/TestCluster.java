@@ -116,9 +116,15 @@ final class TestCluster {
         nodeId, new TestProcess(this, getSpecWithZone(nodeId), loopCount, getDisk(nodeId)));
   }
 
+  /** Ends a process as a power loss does, so its restart marker is lost. */
   void kill(int nodeId) {
-    processesByNode.remove(nodeId).stop();
+    killProcess(nodeId);
     getDisk(nodeId).crash();
+  }
+
+  void killProcess(int nodeId) {
+    processesByNode.remove(nodeId).stop();
+    getDisk(nodeId).kill();
     processesByNode.values().forEach(process -> process.onPeerDisconnected(nodeId));
   }
 

@@ -11,7 +11,6 @@ import dev.pawl.storage.disk.MarkerMemory;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.lang.System.Logger.Level;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -24,6 +23,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's {@link MarkerMemory}: a locked file of one page in a tmpfs, in a directory that only its
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarkerFile implements MarkerMemory {
   private static final Path DEFAULT_RUNTIME_DIRECTORY = Path.of("/dev/shm");
-  private static final System.Logger LOGGER = System.getLogger(MarkerFile.class.getName());
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkerFile.class);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
   private static final Set<PosixFilePermission> OWNER_ONLY =
@@ -90,8 +91,7 @@ public final class MarkerFile implements MarkerMemory {
       if (runtimeDirectory != null) {
         throw new IOException("runtime-directory " + parent + " is unusable: " + e, e);
       }
-      LOGGER.log(
-          Level.WARNING,
+      LOGGER.warn(
           "The node has no restart marker, so it recovers after each restart as after a reboot; set"
               + " runtime-directory to a tmpfs: "
               + e);
@@ -135,7 +135,7 @@ public final class MarkerFile implements MarkerMemory {
     try {
       file.close();
     } catch (IOException e) {
-      LOGGER.log(Level.WARNING, "Cannot close the restart marker", e);
+      LOGGER.warn("Cannot close the restart marker", e);
     }
   }
 

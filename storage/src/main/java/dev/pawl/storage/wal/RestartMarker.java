@@ -5,12 +5,13 @@ import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.disk.NoSpaceException;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Proves to the next process on this machine that the disk has every write that this one has
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * first was proven.
  */
 public final class RestartMarker {
-  private static final System.Logger LOGGER = System.getLogger(RestartMarker.class.getName());
+  private static final Logger LOGGER = LoggerFactory.getLogger(RestartMarker.class);
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_PREFIX = "start-";
 
@@ -103,7 +104,6 @@ public final class RestartMarker {
         && !previous.isSuspended()
         && tail.damage() == null
         && earlierFileNames.equals(List.of(previous.getFileName()))) {
-      LOGGER.log(Level.INFO, "The restart marker proves that the disk is current");
       initial =
           new Content(
               directoryId,
@@ -117,8 +117,7 @@ public final class RestartMarker {
       initial = new Content(directoryId, nonce, nonce, position, position, isOld, false);
     }
     if (isOld) {
-      LOGGER.log(
-          Level.WARNING,
+      LOGGER.warn(
           directory.path()
               + " lacks writes that this machine has confirmed; all groups need peers to recover");
     }
@@ -141,8 +140,7 @@ public final class RestartMarker {
     try {
       directory.files().createFile(directory.path().resolve(initial.getFileName()));
     } catch (NoSpaceException | FileSystemException full) {
-      LOGGER.log(
-          Level.WARNING, "The next start cannot be proven, because the volume is full: " + full);
+      LOGGER.warn("The next start cannot be proven, because the volume is full: " + full);
     }
     directory.sync();
     writeContent();

@@ -16,6 +16,11 @@ enum Fault {
   OLD_DISK,
   /** Cuts a node off, so that it misses entries, and then another that holds them loses data. */
   ISOLATE_THEN_LOSE_DATA,
+  /**
+   * A node continues on another machine. It then returns to the first, with the disk and the
+   * restart marker that it has left there.
+   */
+  STALE_MARKER,
   PAUSE,
   /** Short pauses in close succession, which make a leader hand over. */
   REPEATED_PAUSES,
@@ -74,6 +79,7 @@ enum Fault {
   boolean losesData() {
     return this == EMPTY_DISK
         || this == OLD_DISK
+        || this == STALE_MARKER
         || this == FLIPPED_BIT
         || this == ISOLATE_THEN_LOSE_DATA
         || this == STALE_LEADER_AND_OLD_DISK;

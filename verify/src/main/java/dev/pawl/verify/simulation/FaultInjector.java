@@ -131,6 +131,7 @@ final class FaultInjector {
                 loseData(others.getFirst(), environment.drawBoolean(0.3));
                 pause(others.getLast(), false);
               });
+      case STALE_MARKER -> moveAndRollBack(target, others);
       case PAUSE -> pause(target, false);
       case REPEATED_PAUSES -> pauseRepeatedly(target, environment.getRandom().nextInt(2, 12));
       case PAUSE_ONE_LOOP -> pauseLoop(target);
@@ -274,6 +275,24 @@ final class FaultInjector {
       environment.addTrace("restore an old disk of " + machine);
       machine.restoreDisk(environment.drawElement(copies));
     }
+  }
+
+  /**
+   * One peer misses the entries that the moved node confirms, and another is paused at its return.
+   */
+  private void moveAndRollBack(Machine machine, List<Machine> others) {
+    SimulatedDisk.Copy firstMachine = machine.moveToOtherMachine();
+    addFault("stop " + machine, environment.drawLogUniform(1, 300), machine::start);
+    List<Machine> connected = new ArrayList<>(cluster.getMachines());
+    connected.remove(others.getFirst());
+    Runnable rollBack =
+        () -> {
+          if (tryReserveDataLoss(machine)) {
+            restartWithDisk(machine, firstMachine);
+            pause(others.getLast(), false);
+          }
+        };
+    scheduleFault(1_500, () -> isolateThen(others.getFirst(), connected, rollBack));
   }
 
   /** Nodes that have left are in no group, so their loss of data is within the fault bound. */

@@ -85,9 +85,18 @@ final class Machine implements Scheduler {
     }
   }
 
-  /** Kills the process, and most often also cuts the power. */
+  /**
+   * Kills the process, and half of the time also cuts the power, which loses the restart marker.
+   */
   void crash() {
-    stopProcess(environment.drawBoolean(0.75));
+    stopProcess(environment.drawBoolean(0.5));
+  }
+
+  /** Kills the process; see {@link SimulatedDisk#moveToOtherMachine}. */
+  SimulatedDisk.Copy moveToOtherMachine() {
+    stopProcess(false);
+    environment.addTrace("move " + this + " to another machine");
+    return disk.moveToOtherMachine();
   }
 
   /** Makes the running process's next fsync fail, at which it exits. */

@@ -1,0 +1,56 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/**
+ * The time for which a replica has been normal without a poll, across proven restarts. Only a hard
+ * state that has one can be {@linkplain RestartProof proven}.
+ *
+ * @param continuityId see {@link dev.pawl.storage.Storage#getContinuityId}; under any other, the
+ *     lineage has ended
+ * @param id random, and not {@link #NO_ID}
+ * @param idsByPeerId the lineages of the peers that this replica can confirm
+ */
+record Lineage(long continuityId, long id, Map<Integer, Long> idsByPeerId) {
+  static final long NO_ID = 0;
+
+  Lineage {
+    idsByPeerId = Collections.unmodifiableMap(new TreeMap<>(idsByPeerId));
+  }
+
+  long getPeerLineageId(int nodeId) {
+    return idsByPeerId.getOrDefault(nodeId, NO_ID);
+  }
+
+  Lineage withPeer(int nodeId, long lineageId) {
+    Map<Integer, Long> ids = new TreeMap<>(idsByPeerId);
+    ids.put(nodeId, lineageId);
+    return new Lineage(continuityId, id, ids);
+  }
+
+  Lineage withoutPeers(IntPredicate isForgotten) {
+    Map<Integer, Long> ids = new TreeMap<>(idsByPeerId);
+    ids.keySet().removeIf(isForgotten::test);
+    return new Lineage(continuityId, id, ids);
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeLong(continuityId).writeLong(id).writeVarint(idsByPeerId.size());
+    idsByPeerId.forEach((nodeId, lineageId) -> writer.writeVarint(nodeId).writeLong(lineageId));
+  }
+
+  static Lineage readFrom(WireReader reader) {
+    long continuityId = reader.readLong();
+    long id = reader.readLong();
+    Map<Integer, Long> ids = new TreeMap<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      ids.put(reader.readCount(), reader.readLong());
+    }
+    return new Lineage(continuityId, id, ids);
+  }
+}
