@@ -360,6 +360,8 @@ class HistoryCopyTest {
   @CsvSource({"1, 5000", "2, 70000"})
   void moveDoesNotWaitForDeadSourcesWithoutALimit(int deadCount, long timeoutMillis) {
     TestCluster cluster = createCluster();
+    // A copy does wait for inputs that only the dead sources have.
+    cluster.network.setInputsOmitted(deadCount == 1);
     TestNode moved = moveWithoutCopy(cluster);
 
     cluster.getNodes().subList(0, deadCount).forEach(TestNode::kill);
