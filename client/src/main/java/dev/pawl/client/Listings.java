@@ -81,11 +81,18 @@ final class Listings {
 
   MigrationCounts migrateInstances(ModuleId target, String module) {
     AtomicReference<MigrationCounts> counts = new AtomicReference<>(MigrationCounts.ZERO);
-    forEachPage(
-        token -> new MigrateInstances(target.streamId(), module, token, target.moduleId()),
-        MigrationPage::nextPageToken,
-        "the migration stopped, and may have converted some instances",
-        page -> counts.accumulateAndGet(page.counts(), MigrationCounts::add));
+    try {
+      forEachPage(
+          token -> new MigrateInstances(target.streamId(), module, token, target.moduleId()),
+          MigrationPage::nextPageToken,
+          "the migration stopped, and may have converted some instances",
+          page -> counts.accumulateAndGet(page.counts(), MigrationCounts::add));
+    } catch (PawlException e) {
+      throw String.valueOf(e.getMessage()).contains("unknown kind of Request")
+          ? new PawlException(
+              e.getCode(), e.getMessage() + "; a migration needs release 0.3.0 on every node")
+          : e;
+    }
     return requireNonNull(counts.get());
   }
 

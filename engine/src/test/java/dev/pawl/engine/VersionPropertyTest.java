@@ -217,7 +217,7 @@ class VersionPropertyTest {
         module.deployDeclared(
             binary.getScript(), binary.isDeclared(), binary.isDeclared() ? declared : null);
       } catch (PawlException e) {
-        assertThat(isAcceptable).as("%s", e).isFalse();
+        assertThat(isAcceptable && !reusesInferredLayout(binary)).as("%s", e).isFalse();
         countOutcome("deploy refused");
         return false;
       }
@@ -225,6 +225,14 @@ class VersionPropertyTest {
       binariesByVersion.put(getCurrentNumber(), binary);
       countOutcome("deployed");
       return true;
+    }
+
+    private boolean reusesInferredLayout(Binary binary) {
+      List<Binary> owners =
+          binariesByVersion.values().stream().filter(it -> it.layout() == binary.layout()).toList();
+      return binary.isDeclared()
+          && !owners.isEmpty()
+          && owners.stream().noneMatch(Binary::isDeclared);
     }
 
     private void changeConfig() {

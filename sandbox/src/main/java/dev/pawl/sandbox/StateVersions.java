@@ -29,7 +29,7 @@ public record StateVersions(int current, int oldest) {
       if (exportsUpgrade || oldest != null) {
         throw new InvalidModuleException(
             ("a module that exports %s must also export state_version (in a script, stateVersion);"
-                    + " to convert states, declare 1 more than the layout in 'pawl module list'")
+                    + " to convert states, declare 1 more than every layout in 'pawl module versions'")
                 .formatted(exportsUpgrade ? "on_upgrade" : OLDEST_EXPORT));
       }
       return null;

@@ -92,16 +92,29 @@ public final class VersionRules {
           ("the binary had layout %d as version %d, but would now have layout %d; use 'pawl module"
                   + " rollback', or deploy a binary whose state_version declares its layout")
               .formatted(earlier.layout(), earlier.number(), layout));
-    } else if (code.exportsUpgrade()
-        && layout == DEFAULT_LAYOUT
-        && !versions.isEmpty()
-        && versions.stream().noneMatch(Version::declaresLayout)) {
-      // The author may take the state of a binary that declares nothing to have version 0.
+    } else if (code.exportsUpgrade() && mayBeChosenByMistake(versions, layout)) {
       throw RolloutRules.createRefusal(
-          "state_version is 1, which is the layout of a module that declares none, so on_upgrade would never run; declare a higher one, or remove on_upgrade");
+          ("state_version is %d, which an earlier binary has without declaring it, so on_upgrade would"
+                  + " not run on its states; declare %d to convert them, or remove on_upgrade")
+              .formatted(
+                  layout, versions.stream().mapToLong(Version::layout).max().orElseThrow() + 1));
     }
     return code.createVersion(
         number, nowMillis, layout, declared == null ? layout : declared.oldest());
+  }
+
+  /**
+   * Returns whether the module has {@code layout} under a number that no author has chosen, so that
+   * one may take it for unused. The exception is a declaration that is added to the current
+   * binary's own {@code on_upgrade}.
+   */
+  private static boolean mayBeChosenByMistake(List<Version> versions, int layout) {
+    List<Version> owners = versions.stream().filter(it -> it.layout() == layout).toList();
+    if (owners.isEmpty() || owners.stream().anyMatch(Version::declaresLayout)) {
+      return false;
+    }
+    Version first = owners.getFirst();
+    return first.equals(versions.getFirst()) || !first.sha256().equals(versions.getLast().sha256());
   }
 
   /** Returns the version {@code number} that runs the binary of {@code current} as {@code code}. */

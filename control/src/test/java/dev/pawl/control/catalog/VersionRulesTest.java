@@ -69,10 +69,22 @@ class VersionRulesTest {
   void upgradeToTheDefaultLayoutIsRefusedUnlessABinaryHasDeclaredIt() {
     deployDeclared("a", null);
     assertThatThrownBy(() -> deployDeclared("up1", new StateVersions(1, 1)))
-        .hasMessageContaining("on_upgrade would never run");
+        .hasMessageContaining("declare 2 to convert them");
 
     deployDeclared("b", new StateVersions(1, 1));
     deployDeclared("up1", new StateVersions(1, 1));
+  }
+
+  @Test
+  void upgradeToAnInferredLayoutIsRefusedUnlessItReplacesThatLayoutsConverter() {
+    deploy("a", "up1", "b");
+    var declared = new StateVersions(2, 1);
+    assertThatThrownBy(() -> deployDeclared("up2", declared)).hasMessageContaining("declare 3");
+    rollBack(1);
+    assertThatThrownBy(() -> deployDeclared("up2", declared)).hasMessageContaining("declare 3");
+
+    rollBack(2);
+    deployDeclared("up2", declared);
   }
 
   @Test
