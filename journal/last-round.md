@@ -50,7 +50,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [budgets11/02](bug-budgets11-02.md) | not reached | None |
 | [budgets11/03](bug-budgets11-03.md) | not reached | None |
 | [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails), `DataLossTest.unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber` (fails) |
-| [C9](bug-C9.md) | no fix possible | `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition` (fails) |
+| [C9](bug-C9.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `NamedSourceTest.openSucceedsOnlyOnceItHasFencedTheEarlierProducerInEveryPartition` |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
 | [clients5/03](bug-clients5-03.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
 | [clients5/05](bug-clients5-05.md) | tried and failed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` (fails) |
@@ -63,8 +63,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients10/02](bug-clients10-02.md) | tried and failed | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndKeepsOneName` (fails) |
 | [clients10/03](bug-clients10-03.md) | partly fixed | `ReusedOffsetTest.markBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.checkpointBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.routedStreamStillWaitsAfterTheLogHasPassedItsMark`, `ReusedOffsetTest.recordsAtReusedOffsetsOfOneEpochAreAppliedOrReported` (fails) |
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
-| [core2/10](bug-core2-10.md) (D23) | no fix possible | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
-| [core2/11](bug-core2-11.md) (D7) | tried and failed | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
+| [core2/10](bug-core2-10.md) (D23) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` |
+| [core2/11](bug-core2-11.md) (D7) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure`, `SequenceReuseTest` |
 | [core8/01](bug-core8-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute`, `HistoryCopyWaitTest.outagesOfEachReplicaInTurnLoseNoInput` |
 | [core8/06](bug-core8-04.md) | partly fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
 | [core8/07](bug-core8-07.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages`, `SilenceAlertPropertyTest` |
@@ -75,11 +75,11 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core/03](bug-core-03.md) | tried and failed | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails), `ClusterCommandsTest.statusNamesThePipelinesAfterAnAcceptedLoss` |
 | [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
 | [D6](bug-D6.md) | partly fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt` (fails) |
-| [D15](bug-D15.md) | partly fixed | `PipedOutputsTest.outputsThatStayInThePipeAreNotCommitted`, `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` (fails) |
-| [D16](bug-D15.md) | no fix possible | `HttpApiTest.aBatchThatIsRepeatedWithoutAnIdempotencyKeyAppliesOnce` (fails) |
+| [D15](bug-D15.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` |
+| [D16](bug-D15.md) | no bug: the contract in `docs/http.md` | `HttpApiTest.twoRequestsWithoutAnIdentityAreTwoMessages` |
 | [D18](suspected-engine-bugs.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
 | [D19](suspected-engine-bugs.md) | tried and failed | `TenantIsolationTest.fullDeadLettersOfOneStreamRefuseNoMessageOfAnother` (fails) |
-| [D23](bug-D23.md) | partly fixed | `LifecycleCommandsTest.importOfAListingKeepsALaterMessage` (fails) |
+| [D23](bug-D23.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.importOfAListingKeepsALaterMessage`, `EtagTest` |
 | [D24](bug-D24.md) | no bug: an upgrade step | `WrongStateTest.replayExposesAStateThatRelease010ComputedWrongly` |
 | [D26](bug-D26.md) | fixed in 0.3.0, see [confirmed commits](confirmed-commits.md) | `SoleVoterDamageTest`, `LostFileTest.damageToACommitJustBeforeACrashIsReported` |
 | [engine9/04](bug-D18.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
@@ -106,7 +106,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [kafka9/03](bug-kafka9-03.md) | partly fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `StreamBindingsTest.idleStreamIsBoundAfterAnUpgradeWithAnyNumberOfNames` (fails) |
 | [known/01](bug-known-01.md) | no bug: outside the failure model | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWithNoWitnessContinueAsAfterAPowerLoss` |
 | [known/08](bug-known-08.md) | no fix possible | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
-| [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`, `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer` (fails) |
+| [known/09](bug-known-09.md) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer`, `ReusedSequencesTest` |
 | [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
 | [leads5/09](bug-leads5-09.md) | no bug: outside the failure model | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers`, `OldDiskTest.diskAndConfigurationFromBeforeTheClusterGrewRestartAClusterOfOne` |
 | [leads/07](bug-leads-07.md) | no bug: an upgrade step | `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `DeadLettersTest.messageRunsInAModuleThatWasResetBeforeClusterVersion3` |
