@@ -328,18 +328,20 @@ final class CatalogRestore {
   /** A stream whose outputs only a cluster-wide subscription retained may need one of its own. */
   private StreamDefinition moveStream(StreamDefinition stream, BackupScan scan) {
     return new StreamDefinition(
-        requireNonNull(ids.streamIds().get(stream.id())),
-        requireNonNull(ids.tenantIds().get(stream.tenantId())),
-        stream.tenant(),
-        stream.name(),
-        false,
-        stream.modules().stream()
-            .map(
-                module -> VersionGaps.skipLostVersions(module, scan.getHighestVersion(module.id())))
-            .toList(),
-        lacksClusterSubscription && stream.subscriptions().isEmpty()
-            ? List.of(new Subscription(0, Subscription.DEFAULT_NAME))
-            : stream.subscriptions());
+            requireNonNull(ids.streamIds().get(stream.id())),
+            requireNonNull(ids.tenantIds().get(stream.tenantId())),
+            stream.tenant(),
+            stream.name(),
+            false,
+            stream.modules().stream()
+                .map(
+                    module ->
+                        VersionGaps.skipLostVersions(module, scan.getHighestVersion(module.id())))
+                .toList(),
+            lacksClusterSubscription && stream.subscriptions().isEmpty()
+                ? List.of(new Subscription(0, Subscription.DEFAULT_NAME))
+                : stream.subscriptions())
+        .withHoldAfterLoss(stream.isHeldAfterLoss());
   }
 
   private ModuleIds restoreObjects(

@@ -90,7 +90,8 @@ final class CutCatalog {
         later.isHeld(),
         modules,
         later.subscriptions(),
-        later.isRestored());
+        later.isRestored(),
+        later.isHeldAfterLoss());
   }
 
   private static List<Version> joinVersions(

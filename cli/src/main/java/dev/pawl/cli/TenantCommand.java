@@ -27,6 +27,7 @@ import picocli.CommandLine.Spec;
       TenantCommand.Create.class,
       TenantCommand.ListAll.class,
       TenantCommand.Remove.class,
+      TenantCommand.AcceptLoss.class,
       TenantCommand.Quota.class,
       TenantCommand.ShowUsage.class
     })
@@ -67,6 +68,22 @@ final class TenantCommand {
     void run(PawlClient client, Printer printer) {
       client.getAdmin().removeTenant(tenant);
       printer.printOutcome("Removed tenant " + tenant + ".", new Row().add("tenant", tenant));
+    }
+  }
+
+  @Command(
+      name = "accept-loss",
+      description = {
+        "Releases the tenant's streams that are held after a loss of data.",
+        "Forwarded messages then stay missing, or apply again if their inputs are sent again."
+      })
+  static final class AcceptLoss extends OneTenant {
+    @Override
+    void run(PawlClient client, Printer printer) {
+      List<String> names = client.getAdmin().acceptLoss(tenant);
+      printer.printOutcome(
+          "Released %d streams of tenant %s.".formatted(names.size(), tenant),
+          new Row().add("tenant", tenant).add("streams", names));
     }
   }
 

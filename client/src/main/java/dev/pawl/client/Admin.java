@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
+import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
@@ -203,6 +204,14 @@ public final class Admin {
         .filter(candidate -> candidate.name().equals(tenant))
         .findFirst()
         .orElseThrow(() -> createNotFound("tenant '" + tenant + "'"));
+  }
+
+  /**
+   * Releases the tenant's streams that are held after a loss of data, and returns their names.
+   * Forwarded messages then stay missing, or apply again if their inputs are sent again.
+   */
+  public List<String> acceptLoss(String tenant) {
+    return callCatalog(new AcceptLoss(tenant)).names();
   }
 
   /** Removes a tenant with its streams, instances, outputs and tokens. */

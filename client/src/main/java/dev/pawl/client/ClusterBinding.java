@@ -3,16 +3,26 @@ package dev.pawl.client;
 import static dev.pawl.protocol.NodeStatus.NO_CLUSTER;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.PawlException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps a client with the first cluster that answers it. Stream ids, routing and source marks mean
- * something else in any other, such as one that is formed again at the same addresses. Thread-safe.
+ * something else in any other, such as one that is formed again at the same addresses, and so do
+ * the ids of a sibling {@link Incarnation}. Thread-safe.
  */
 final class ClusterBinding {
   private final AtomicLong clusterId = new AtomicLong(NO_CLUSTER);
+  private List<Incarnation> lineage = List.of();
+  private volatile boolean isSuperseded;
+
+  /** Returns whether a node has refused this client's incarnation as one that was given up. */
+  boolean isSuperseded() {
+    return isSuperseded;
+  }
 
   long getClusterId() {
     return clusterId.get();
@@ -32,6 +42,24 @@ final class ClusterBinding {
           ("it belongs to cluster %016x, but this client is connected to cluster %016x; if the"
                   + " cluster was replaced, connect a new client and look its streams up again")
               .formatted(welcome.clusterId(), clusterId.get()));
+    }
+    checkLineage(welcome.incarnations());
+  }
+
+  /** A node whose catalog is behind has the start of this client's lineage. */
+  private synchronized void checkLineage(List<Incarnation> other) {
+    int commonCount = Math.min(lineage.size(), other.size());
+    if (lineage.subList(0, commonCount).equals(other.subList(0, commonCount))) {
+      lineage = other.size() > lineage.size() ? other : lineage;
+    } else if (other.get(other.size() - 1).historyEpoch()
+        < lineage.get(lineage.size() - 1).historyEpoch()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "its catalog is one that the cluster has given up");
+    } else {
+      isSuperseded = true;
+      throw new PawlException(
+          ErrorCode.CLUSTER_MISMATCH,
+          "an accepted loss has left no trace of the catalog that this client used, so its ids may name other streams; connect a new client and look its streams up again");
     }
   }
 }

@@ -165,6 +165,14 @@ public final class PawlClient implements AutoCloseable {
     return binding.getClusterId();
   }
 
+  /**
+   * Returns whether an accepted loss has given up the catalog that this client used, so that its
+   * requests fail with {@link ErrorCode#CLUSTER_MISMATCH}, and a new client must take its place.
+   */
+  public boolean isSuperseded() {
+    return binding.isSuperseded();
+  }
+
   /** Returns the routing table that this client last fetched. */
   public Routing getRouting() {
     return router.getRouting();

@@ -3,9 +3,11 @@ package dev.pawl.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,27 @@ class ClusterBindingTest extends FakeClusterTestBase {
     try (PawlClient newClient = PawlClient.connect(cluster.getOptions())) {
       assertThat(newClient.getClusterId()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void clientFollowsADescendantIncarnationButNotASibling() {
+    EphemeralSource source = client.createProducer().createSource(1);
+    Incarnation first = new Incarnation(11, 0, 100, 1_000);
+    // The second is that of a node whose catalog is behind.
+    for (List<Incarnation> lineage : List.of(List.of(first), List.<Incarnation>of())) {
+      cluster.incarnations = lineage;
+      restartNodesInCluster(1);
+      assertEnds(source.send(createMessage("key", "kept")), SendStatus.APPLIED, null);
+    }
+
+    cluster.incarnations = List.of(new Incarnation(12, 0, 101, 1_001));
+    restartNodesInCluster(1);
+
+    assertThat(source.send(createMessage("key", "new")).join().failure().message())
+        .contains("accepted loss");
+    assertFails(() -> client.findStream("tenant", "stream"), ErrorCode.CLUSTER_MISMATCH);
+    assertThat(client.isSuperseded()).isTrue();
+    assertThat(cluster.getPayloads()).containsExactly("kept", "kept");
   }
 
   /** Such a node may join any cluster while the connection is open. */

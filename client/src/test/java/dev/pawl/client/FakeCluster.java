@@ -8,6 +8,7 @@ import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.FindStream;
@@ -125,6 +126,7 @@ final class FakeCluster implements AutoCloseable {
   volatile boolean areRefusalsFinal;
   volatile double faultProbability;
   volatile long clusterId = 1;
+  volatile List<Incarnation> incarnations = List.of();
 
   /** The elapsed time of every partition. */
   volatile long elapsedMillis = START_MILLIS;
@@ -396,7 +398,7 @@ final class FakeCluster implements AutoCloseable {
       if (!hello.token().equals(TOKEN)) {
         throw new PawlException(ErrorCode.UNAUTHENTICATED, "invalid token");
       }
-      return new Welcome(nodeId, clusterId, Principal.OPERATOR, null);
+      return new Welcome(nodeId, clusterId, Principal.OPERATOR, null, incarnations);
     } else if (request instanceof BeginCatalogChange || request instanceof BeginPartitionChange) {
       return new ChangeId(ISSUED_NONCE, 0, 0, 0);
     } else if (request instanceof Ping) {

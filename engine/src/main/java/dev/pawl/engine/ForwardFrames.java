@@ -15,6 +15,9 @@ import java.util.Arrays;
  * outcome:  | outbox id | destination stream | sequence | is applied u8 |
  *           | count, then the ids of the outboxes that a refused message waits for |
  * </pre>
+ *
+ * <p>The first outcome has the outbox id {@link #POSITION_OUTCOME}, which earlier releases skip.
+ * Its sequence is the destination's position, at or after that of each applied message.
  */
 public final class ForwardFrames {
   // No client frame has these types, and no replication frame starts with them.
@@ -24,7 +27,13 @@ public final class ForwardFrames {
   /** The message's outbox waits for itself, so the message must not wait for room in an outbox. */
   public static final int IN_CYCLE = 1;
 
+  public static final long POSITION_OUTCOME = 0;
+
+  /** Stands for every partition in a {@linkplain #getReceiptId receipt}. */
+  public static final int ANY_PARTITION = 0;
+
   private static final int PARTITION_BITS = 20;
+  private static final int RECEIPT_BIT = 1 << (PARTITION_BITS - 1);
 
   private ForwardFrames() {}
 
@@ -38,12 +47,24 @@ public final class ForwardFrames {
     return (long) streamId << PARTITION_BITS | partition;
   }
 
+  /**
+   * Returns the id of a <em>receipt</em>: the sender's counterpart to a mark of forwarded messages,
+   * which holds the position at which a destination has applied the last of them.
+   */
+  public static long getReceiptId(int destinationStreamId, int destinationPartition) {
+    return getOutboxId(destinationStreamId, destinationPartition) | RECEIPT_BIT;
+  }
+
+  public static boolean isReceiptId(long id) {
+    return (id & RECEIPT_BIT) != 0;
+  }
+
   public static int getStreamId(long outboxId) {
     return (int) (outboxId >>> PARTITION_BITS);
   }
 
   public static int getPartition(long outboxId) {
-    return (int) outboxId & ((1 << PARTITION_BITS) - 1);
+    return (int) outboxId & (RECEIPT_BIT - 1);
   }
 
   public static int getSendingPartition(byte[] frame) {

@@ -131,7 +131,8 @@ final class FakeCatalog implements Definitions {
             false,
             old.modules(),
             old.subscriptions(),
-            true));
+            true,
+            false));
     restoreEpoch = epochMillis / 1_000;
     finishedStreamId = streamId;
     revision++;

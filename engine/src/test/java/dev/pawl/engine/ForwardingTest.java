@@ -274,13 +274,14 @@ class ForwardingTest {
 
   @Test
   void marksOfOutboxesAreBounded() {
-    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 70);
+    Quotas.Limit limit =
+        new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 70); // For marks, and again for receipts.
     fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
-    for (int partition = 2; partition < 100; partition++) {
+    for (int partition = 2; partition < 200; partition++) {
       fixture.forwardFrames.add(encodeFrame(partition, Sources.NO_SEQUENCE, 10, "append a"));
     }
     fixture.runFor(25);
-    assertThat(getNextState("d")).hasSize(70);
+    assertThat(getNextState("d")).hasSize(140);
   }
 
   private void forwardDirectly(long previousSequence, long sequence, String script) {

@@ -56,6 +56,12 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
   record RemoveTenant(String tenant) implements CatalogRequest<Done>, TenantChange {}
 
+  /** Releases the tenant's streams that are {@linkplain StreamDefinition held after a loss}. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record AcceptLoss(String tenant) implements CatalogRequest<ReleasedStreams>, TenantChange {}
+
+  record ReleasedStreams(List<String> names) {}
+
   /** Lists the tenants that the token can reach. */
   @Operation(
       roles = {SEND, READ},

@@ -42,6 +42,25 @@ public interface Definitions {
   /** Returns a number that rises with each finished restore, and is 0 before the first. */
   long getRestoreEpoch();
 
+  /** Returns an entry for each partition, from 1, or none until cluster version 4 checks losses. */
+  default List<PartitionLoss> getLosses() {
+    return List.of();
+  }
+
+  /** Returns how far the start of a partition's {@code historyEpoch} has been checked. */
+  default PartitionLoss.Stage getLossStage(int partition, long historyEpoch) {
+    if (historyEpoch == 0 || getLosses().isEmpty()) {
+      return PartitionLoss.Stage.CHECKED;
+    }
+    PartitionLoss loss = getLosses().get(partition - 1);
+    return loss.historyEpoch() == historyEpoch ? loss.stage() : PartitionLoss.Stage.UNCHECKED;
+  }
+
+  /** Returns whether {@code partition} is known to have lost the entry of {@code position}. */
+  default boolean isPositionLost(int partition, long position) {
+    return !getLosses().isEmpty() && getLosses().get(partition - 1).isLost(position);
+  }
+
   default boolean isRestoring(int streamId) {
     return streamId > getFinishedStreamId() && getPartitioner().findOrigin(streamId) != null;
   }

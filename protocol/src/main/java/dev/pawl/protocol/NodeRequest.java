@@ -23,7 +23,12 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   }
 
   /** The reply to {@link Hello}. {@code clusterId} may be {@link NodeStatus#NO_CLUSTER}. */
-  record Welcome(int nodeId, long clusterId, Principal principal, @Nullable SignedEpoch epoch) {}
+  record Welcome(
+      int nodeId,
+      long clusterId,
+      Principal principal,
+      @Nullable SignedEpoch epoch,
+      List<Incarnation> incarnations) {}
 
   /**
    * The catalog's voters, and the version at which they took over. A client presents the newest

@@ -684,11 +684,25 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   record Totals(List<StreamTotals> streams) {}
 
-  /** Lists the pairs of streams between which this partition has applied a forwarded message. */
-  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
-  record ListPipelines() implements PartitionRequest<Pipelines> {}
+  /**
+   * Searches for traces of the positions that {@link Definitions#getLosses} lists as unchecked. The
+   * partition first logs the catalog's {@code revision}, so that it gets no more such traces.
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record CheckLosses(long revision) implements PartitionRequest<LossReport> {}
 
-  record Pipelines(List<Pipeline> pipelines) {}
+  /**
+   * The reply to {@link CheckLosses}.
+   *
+   * @param lostPositions the partition's own, since the history epoch that the catalog has for it
+   * @param pipelines all that it knows, if a loss is unchecked
+   * @param brokenPipelines those with a message whose sending or application another partition lost
+   */
+  record LossReport(
+      long historyEpoch,
+      List<PartitionLoss.Range> lostPositions,
+      List<Pipeline> pipelines,
+      List<Pipeline> brokenPipelines) {}
 
   record Pipeline(int sendingStreamId, int destinationStreamId) {}
 

@@ -9,6 +9,8 @@ import java.util.List;
  *     its messages, reads and timers
  * @param subscriptions those of this stream alone
  * @param isRestored whether it has a {@link StreamOrigin}
+ * @param isHeldAfterLoss whether its pipeline has lost a part of its forwarded messages; partitions
+ *     then refuse its messages and hold its timers, until an operator accepts that
  */
 public record StreamDefinition(
     int id,
@@ -18,7 +20,8 @@ public record StreamDefinition(
     boolean isHeld,
     List<ModuleDefinition> modules,
     List<Subscription> subscriptions,
-    boolean isRestored) {
+    boolean isRestored,
+    boolean isHeldAfterLoss) {
   /** The highest execution level that cluster version 2 has. */
   private static final int INITIALIZER_LEVEL = 1;
 
@@ -33,11 +36,19 @@ public record StreamDefinition(
       boolean isHeld,
       List<ModuleDefinition> modules,
       List<Subscription> subscriptions) {
-    this(id, tenantId, tenant, name, isHeld, modules, subscriptions, false);
+    this(id, tenantId, tenant, name, isHeld, modules, subscriptions, false, false);
   }
 
-  /** Returns the lowest cluster version whose nodes can run all of its module versions. */
+  public StreamDefinition withHoldAfterLoss(boolean hasHold) {
+    return new StreamDefinition(
+        id, tenantId, tenant, name, isHeld, modules, subscriptions, isRestored, hasHold);
+  }
+
+  /** Returns the lowest cluster version whose nodes keep its hold and can run its modules. */
   public int getRequiredClusterVersion() {
+    if (isHeldAfterLoss) {
+      return ClusterFeature.INCARNATIONS.getVersion();
+    }
     int level =
         modules.stream()
             .flatMap(module -> module.versions().stream())

@@ -6,6 +6,7 @@ import dev.pawl.control.node.IdentityStore;
 import dev.pawl.engine.EngineConfig;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
@@ -287,6 +288,11 @@ public final class NodeServer implements AutoCloseable {
     }
 
     @Override
+    public String getCertificateFingerprint() {
+      return certificate == null ? "" : certificate.fingerprint();
+    }
+
+    @Override
     public GuestRuntime getGuestRuntime() {
       return guestRuntime;
     }
@@ -372,6 +378,16 @@ public final class NodeServer implements AutoCloseable {
     @Override
     public long getClusterId() {
       return node.getClusterId();
+    }
+
+    @Override
+    public List<Incarnation> getIncarnations() {
+      return node.getCatalog().getIncarnations();
+    }
+
+    @Override
+    public List<String> getCertificateFingerprints(int nodeId) {
+      return node.getCatalog().getCertificateFingerprints(nodeId);
     }
 
     @Override

@@ -3,9 +3,11 @@ package dev.pawl.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOperator;
 import dev.pawl.server.local.ClusterOptions;
@@ -52,7 +54,7 @@ public final class ClusterCommand {
       @Option(names = "--json", description = "Prints JSON.") boolean isJson,
       @Option(
               names = "--pipelines",
-              description = "Also names the pipelines to check after an accepted loss.")
+              description = "Also lists the streams that are held after a loss of data.")
           boolean listsPipelines)
       throws IOException {
     if (isJson && listsPipelines) {
@@ -65,7 +67,12 @@ public final class ClusterCommand {
     StatusReport.print(status, cluster.getDataDirectory(), getOut(), isJson);
     if (listsPipelines) {
       try (PawlClient client = cluster.connect()) {
-        PipelineReport.printPipelines(client, getOut());
+        List<StreamDefinition> held =
+            client.getAdmin().listStreams(null).stream()
+                .filter(StreamDefinition::isHeldAfterLoss)
+                .toList();
+        getOut().printf("%nStreams that are held after a loss of data: %d%n", held.size());
+        held.forEach(stream -> getOut().printf("  %s/%s%n", stream.tenant(), stream.name()));
       }
     }
   }
@@ -119,7 +126,9 @@ public final class ClusterCommand {
               "Any damaged-N/ directory is deleted after history-hours. Move it elsewhere to keep it.");
       getOut()
           .println(
-              "Forwarded messages may be missing, or apply twice after a resend. Before you resend, run 'pawl cluster status --wait 30m --pipelines'.");
+              ClusterFeature.INCARNATIONS.getVersion() <= status.clusterVersion()
+                  ? "A pipeline that has lost forwarded messages is held. To list its streams, run 'pawl cluster status --wait 30m --pipelines'."
+                  : "Below cluster version 4, no pipeline is held: forwarded messages may be missing, or apply twice after a resend.");
     }
   }
 

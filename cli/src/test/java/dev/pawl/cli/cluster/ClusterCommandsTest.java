@@ -97,7 +97,8 @@ class ClusterCommandsTest {
   }
 
   @Test
-  void statusNamesThePipelinesAfterAnAcceptedLoss(@TempDir Path files) throws IOException {
+  void pipelineWhoseTwoStreamsHaveLostTheSameMessageIsNotHeld(@TempDir Path files)
+      throws IOException {
     runPawl("cluster up --data-dir DIR --partitions 2" + SMALL_NODES);
     runPawl("tenant create acme --data-dir DIR");
     Path counter =
@@ -125,7 +126,10 @@ class ClusterCommandsTest {
     cluster.wipe(1);
     cluster.start(1);
 
-    assertThat(runPawl("cluster status --pipelines --data-dir DIR")).contains("acme/a -> acme/b");
+    assertThat(runPawl("cluster status --pipelines --data-dir DIR"))
+        .contains("held after a loss of data: 0");
+    runPawl("send acme/a --data-dir DIR --file " + input);
+    assertThat(runPawl("tenant accept-loss acme --data-dir DIR")).contains("Released 0 streams");
   }
 
   @Test

@@ -3,12 +3,15 @@ package dev.pawl.control.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
+import dev.pawl.control.catalog.Row.IncarnationsRow;
+import dev.pawl.control.catalog.Row.LossesRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
@@ -22,7 +25,9 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Routing;
@@ -64,6 +69,9 @@ public final class Catalog implements Definitions {
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
   private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false);
+  private TreePMap<Integer, CertificatesRow> certificates = TreePMap.empty();
+  private List<PartitionLoss> losses = List.of();
+  private List<Incarnation> incarnations = List.of();
   private Partitioner partitioner = cluster.partitioner();
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
   private RecentChanges recentChanges = RecentChanges.EMPTY;
@@ -88,6 +96,9 @@ public final class Catalog implements Definitions {
     replacedDefaults = base.replacedDefaults;
     defaultQuotas = base.defaultQuotas;
     restores = base.restores;
+    certificates = base.certificates;
+    losses = base.losses;
+    incarnations = base.incarnations;
     partitioner = base.partitioner;
     enforcement = base.enforcement;
     recentChanges = base.recentChanges;
@@ -153,6 +164,12 @@ public final class Catalog implements Definitions {
   /** Finds a node, even a removed one. */
   public @Nullable NodeRow findNode(int nodeId) {
     return nodes.get(nodeId);
+  }
+
+  /** See {@link CertificatesRow}. */
+  public List<String> getCertificateFingerprints(int nodeId) {
+    CertificatesRow row = certificates.get(nodeId);
+    return row == null ? List.of() : row.fingerprints();
   }
 
   /** Returns the assignments by ascending group id, starting with the catalog's own. */
@@ -284,6 +301,16 @@ public final class Catalog implements Definitions {
     return partitioner;
   }
 
+  @Override
+  public List<PartitionLoss> getLosses() {
+    return losses;
+  }
+
+  /** Returns the current incarnation after its ancestors, or none before the first override. */
+  public List<Incarnation> getIncarnations() {
+    return incarnations;
+  }
+
   public RestoresRow getRestores() {
     return restores;
   }
@@ -334,7 +361,10 @@ public final class Catalog implements Definitions {
   Stream<Row> streamRows() {
     return Stream.<Collection<? extends Row>>of(
             List.of(cluster, counters, replacedDefaults, defaultQuotas, restores, enforcement),
+            losses.isEmpty() ? List.of() : List.of(new LossesRow(losses)),
+            incarnations.isEmpty() ? List.of() : List.of(new IncarnationsRow(incarnations)),
             nodes.values(),
+            certificates.values(),
             assignments.values(),
             tenants.values(),
             streams.values(),
@@ -354,6 +384,9 @@ public final class Catalog implements Definitions {
       case ReplacedDefaultsRow row -> replacedDefaults = row;
       case DefaultQuotasRow row -> defaultQuotas = row;
       case RestoresRow row -> restores = row;
+      case CertificatesRow row -> certificates = update(certificates, row.nodeId(), row, mutation);
+      case LossesRow row -> losses = mutation.isDeletion() ? List.of() : row.partitions();
+      case IncarnationsRow row -> incarnations = mutation.isDeletion() ? List.of() : row.lineage();
       case EnforcementRow row -> enforcement = row;
       case ChangeRow row ->
           recentChanges =

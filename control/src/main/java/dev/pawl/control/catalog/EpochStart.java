@@ -2,7 +2,12 @@ package dev.pawl.control.catalog;
 
 import dev.pawl.control.catalog.CatalogFormat.Kind;
 import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.IncarnationsRow;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.replication.HistoryEpochs;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +21,7 @@ import org.slf4j.LoggerFactory;
  *       adopts this catalog, and no partition waits for a revision that it has logged.
  *   <li>Ids skip to a floor. Partitions then treat the objects of lost transactions as removed.
  *   <li>After an accepted loss, the next version number of each existing module skips too.
+ *   <li>A new {@link Incarnation} begins.
  *   <li>Every assignment is issued again, so that it overrules the moves that were lost.
  * </ul>
  */
@@ -74,9 +80,15 @@ public final class EpochStart {
    *     one
    * @param idFloor that of the same override
    * @param acceptedLossEpoch that of the last one that accepted a loss
+   * @param incarnationId random
    */
   public static void write(
-      CatalogWriter writer, Catalog copy, long overrideEpoch, int idFloor, long acceptedLossEpoch) {
+      CatalogWriter writer,
+      Catalog copy,
+      long overrideEpoch,
+      int idFloor,
+      long acceptedLossEpoch,
+      long incarnationId) {
     CountersRow surviving = writer.getCatalog().getCounters();
     boolean isLossAccepted =
         acceptedLossEpoch > getEpochOfVersion(surviving.version())
@@ -97,8 +109,14 @@ public final class EpochStart {
     int fallbackFloor = (int) Math.min(Math.max(epoch, highestId) + ID_GAP / 2, MAX_ID_FLOOR);
     boolean isCopyNewer = CopyAdoption.supersedes(copy, logged);
     Transaction transaction = isCopyNewer ? adoptCopy(writer, copy) : new Transaction(logged);
-    transaction.skipCounters(
-        epoch << Integer.SIZE, Math.max(idFloor, fallbackFloor), isLossAccepted);
+    int floor = Math.max(idFloor, fallbackFloor);
+    transaction.skipCounters(epoch << Integer.SIZE, floor, isLossAccepted);
+    if (transaction.getCatalog().isEnabled(ClusterFeature.INCARNATIONS)) {
+      long parentEpoch = getEpochOfVersion((isCopyNewer ? copy : logged).getVersion());
+      List<Incarnation> lineage = new ArrayList<>(transaction.getCatalog().getIncarnations());
+      lineage.add(new Incarnation(incarnationId, parentEpoch, epoch, floor));
+      transaction.put(new IncarnationsRow(lineage));
+    }
     if (isCopyNewer) {
       CopyAdoption.expireEarlierChanges(transaction);
     }

@@ -6,8 +6,10 @@ import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ConnectorBinding;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
@@ -32,6 +34,9 @@ public sealed interface Row
         Row.ChangeRow,
         Row.DefaultQuotasRow,
         Row.RestoresRow,
+        Row.LossesRow,
+        Row.CertificatesRow,
+        Row.IncarnationsRow,
         Row.ConnectorRow,
         Row.EnforcementRow {
   /** Returns the row's key in the state store. */
@@ -51,6 +56,9 @@ public sealed interface Row
       case ChangeRow change -> "change/" + change.version();
       case DefaultQuotasRow _ -> "default-quotas";
       case RestoresRow _ -> "restores";
+      case LossesRow _ -> "losses";
+      case CertificatesRow certificates -> "certificates/" + certificates.nodeId();
+      case IncarnationsRow _ -> "incarnations";
       case ConnectorRow row -> ConnectorBindings.getKey(row.binding());
       case EnforcementRow _ -> "enforcement";
     };
@@ -184,6 +192,15 @@ public sealed interface Row
     }
   }
 
+  /** The SHA-256 of each of a node's last certificates, newest first. It outlasts the node. */
+  record CertificatesRow(int nodeId, List<String> fingerprints) implements Row {}
+
+  /** See {@link Definitions#getLosses}. It is not written while it is empty. */
+  record LossesRow(List<PartitionLoss> partitions) implements Row {}
+
+  /** The cluster's incarnations, oldest first. It is not written while it is empty. */
+  record IncarnationsRow(List<Incarnation> lineage) implements Row {}
+
   record StreamRow(StreamDefinition definition) implements Row {
     public StreamRow withModules(List<ModuleDefinition> modules) {
       return with(definition.isHeld(), modules, definition.subscriptions());
@@ -217,7 +234,8 @@ public sealed interface Row
               isHeld,
               List.copyOf(modules),
               List.copyOf(subscriptions),
-              definition.isRestored()));
+              definition.isRestored(),
+              definition.isHeldAfterLoss()));
     }
   }
 

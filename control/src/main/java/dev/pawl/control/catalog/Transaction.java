@@ -1,12 +1,15 @@
 package dev.pawl.control.catalog;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
+import dev.pawl.control.catalog.Row.IncarnationsRow;
+import dev.pawl.control.catalog.Row.LossesRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
 import dev.pawl.control.catalog.Row.RestoresRow;
@@ -139,11 +142,13 @@ public final class Transaction {
         case ClusterRow _, StreamRow _, SubscriptionRow _, ReplacedDefaultsRow _ ->
             hasDefinitions = true;
         case RestoresRow _ -> hasDefinitions = hasRouting = true;
+        case LossesRow _, IncarnationsRow _ -> hasDefinitions = true;
         case TokenRow _ -> hasDefinitions |= mutation.isDeletion();
         case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
         case NodeRow _, Assignment _ -> hasRouting = true;
         case CountersRow _,
             BinaryRow _,
+            CertificatesRow _,
             ChangeRow _,
             ConnectorRow _,
             DefaultQuotasRow _,
@@ -173,6 +178,7 @@ public final class Transaction {
               || hadStreams(stream.definition().tenant());
       case TenantRow tenant -> !before.getStreams(tenant).isEmpty();
       case TokenRow _ -> mutation.isDeletion();
+      case LossesRow _, IncarnationsRow _, CertificatesRow _ -> false;
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, ConnectorRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
@@ -186,6 +192,7 @@ public final class Transaction {
       case TenantRow _ -> mutation.isDeletion();
       case SubscriptionRow row -> mutation.isDeletion() || row.replacesDefault();
       case ReplacedDefaultsRow _ -> true;
+      case LossesRow _, IncarnationsRow _, CertificatesRow _ -> false;
       case ConnectorRow _ -> false;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, TokenRow _, RestoresRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->

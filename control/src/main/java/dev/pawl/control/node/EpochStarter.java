@@ -9,6 +9,7 @@ import dev.pawl.protocol.NodeSpec;
 import dev.pawl.replication.ReplicaHost;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * Writes the first transaction of the catalog's leader, on the control loop. An election compares
@@ -23,13 +24,16 @@ public final class EpochStarter {
   private final CatalogCopy catalogCopy;
   private final ReplicaHost host;
   private final PeerMessenger peers;
+  private final RandomGenerator random;
 
   public EpochStarter(
       OverrideStore overrides,
       Formation formation,
       CatalogCopy catalogCopy,
       ReplicaHost host,
-      PeerMessenger peers) {
+      PeerMessenger peers,
+      RandomGenerator random) {
+    this.random = random;
     this.overrides = overrides;
     this.formation = formation;
     this.catalogCopy = catalogCopy;
@@ -77,7 +81,8 @@ public final class EpochStarter {
           copy,
           overrides.getHistoryEpoch(),
           overrides.getIdFloor(),
-          overrides.getAcceptedLossEpoch());
+          overrides.getAcceptedLossEpoch(),
+          random.nextLong());
       onStarted.run();
     }
   }

@@ -3,9 +3,13 @@ package dev.pawl.control.node;
 import static java.util.stream.Collectors.joining;
 
 import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.StreamDefinition;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -186,5 +190,28 @@ final class LossSummary {
 
   private static String join(Collection<Integer> ids, String separator) {
     return ids.stream().map(String::valueOf).collect(joining(separator));
+  }
+
+  /** Returns a sentence for the losses that are not checked, and one for the held streams. */
+  static List<String> describePipelines(Catalog catalog) {
+    List<String> problems = new ArrayList<>();
+    long uncheckedCount = catalog.getLosses().stream().filter(loss -> !loss.isChecked()).count();
+    if (uncheckedCount > 0) {
+      problems.add(
+          "%d partitions may have lost data, and forward no messages until every partition has answered a check of the pipelines."
+              .formatted(uncheckedCount));
+    }
+    List<StreamDefinition> held =
+        catalog.getStreams().stream()
+            .map(StreamRow::definition)
+            .filter(StreamDefinition::isHeldAfterLoss)
+            .toList();
+    if (!held.isEmpty()) {
+      problems.add(
+          ("%d streams, among them %s/%s, are held, because a loss of data has left their pipelines inconsistent."
+                  + " 'pawl cluster status --pipelines' lists them. Restore each tenant from a backup, or run 'pawl tenant accept-loss TENANT'.")
+              .formatted(held.size(), held.getFirst().tenant(), held.getFirst().name()));
+    }
+    return problems;
   }
 }

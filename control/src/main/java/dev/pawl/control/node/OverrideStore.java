@@ -1,6 +1,9 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.protocol.FormatVersions;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.WireReader;
@@ -18,12 +21,24 @@ public final class OverrideStore {
   private static final int LOG_ID = Integer.MAX_VALUE - 2;
   private static final int FORMAT_VERSION = 2;
 
+  /**
+   * What is stored.
+   *
+   * @param catalogEpoch that of the newest catalog that this node has used, once it has
+   *     incarnations
+   * @param highestId that of the same catalog
+   */
   private record Stored(
-      long historyEpoch, int idFloor, long acceptedLossEpoch, List<Integer> givenUpNodeIds) {}
+      long historyEpoch,
+      int idFloor,
+      long acceptedLossEpoch,
+      List<Integer> givenUpNodeIds,
+      long catalogEpoch,
+      int highestId) {}
 
   private final Storage storage;
   private final GroupLog log;
-  private Stored stored = new Stored(0, 0, 0, List.of());
+  private Stored stored = new Stored(0, 0, 0, List.of(), 0, 0);
 
   public OverrideStore(Storage storage) {
     this.storage = storage;
@@ -64,7 +79,45 @@ public final class OverrideStore {
             Math.max(acceptedLossEpoch, stored.acceptedLossEpoch()),
             Stream.concat(stored.givenUpNodeIds().stream(), override.lostNodeIds().stream())
                 .distinct()
-                .toList());
+                .toList(),
+            stored.catalogEpoch(),
+            stored.highestId());
+    write(onDurable);
+  }
+
+  /**
+   * Notes the ids of a catalog that the node's partitions are about to use. It throws {@link
+   * IllegalStateException}, which stops the node, if they may hold data under ids that a sibling
+   * {@link Incarnation} has allocated, and that {@code catalog} gives to other objects.
+   */
+  public void onCatalog(Catalog catalog) {
+    long epoch = EpochStart.getEpochOfVersion(catalog.getVersion());
+    int highestId = catalog.getCounters().getHighestId();
+    for (Incarnation incarnation : catalog.getIncarnations()) {
+      if (incarnation.hasForgotten(stored.catalogEpoch())
+          && incarnation.idFloor() < stored.highestId()) {
+        throw new IllegalStateException(
+            ("this node's data is of history epoch %d, which the cluster has given up in an accepted loss, and the ids from %d to %d"
+                    + " now belong to other objects; move the data directory elsewhere, and start the node with an empty one")
+                .formatted(stored.catalogEpoch(), incarnation.idFloor() + 1, stored.highestId()));
+      }
+    }
+    if (!catalog.getIncarnations().isEmpty()
+        && (epoch > stored.catalogEpoch()
+            || (epoch == stored.catalogEpoch() && highestId > stored.highestId()))) {
+      stored =
+          new Stored(
+              stored.historyEpoch(),
+              stored.idFloor(),
+              stored.acceptedLossEpoch(),
+              stored.givenUpNodeIds(),
+              epoch,
+              highestId);
+      write(() -> {});
+    }
+  }
+
+  private void write(Runnable onDurable) {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     RecordCodec.write(writer, Stored.class, stored);
     log.saveHardState(writer.toByteArray());

@@ -7,6 +7,7 @@ import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.replication.DiskEvidence;
 import dev.pawl.replication.OperatorOverride;
 import dev.pawl.replication.ReplicaHost;
@@ -154,6 +155,7 @@ public final class Reconciler {
     List<ControlMessage.Load> loads = new ArrayList<>();
     List<Integer> reducedPartitions = new ArrayList<>();
     int transferCount = 0;
+    boolean hasUncheckedLoss = false;
     for (Hosted hosted : hostedByPartition.values()) {
       Assignment assignment = hosted.assignment;
       hosted.millisSinceReturn += elapsedMillis;
@@ -169,6 +171,10 @@ public final class Reconciler {
             new ControlMessage.Arrival(
                 assignment.groupId(), assignment.version(), status.isCopyingHistory()));
       }
+      hasUncheckedLoss |=
+          status.role() == Role.LEADER
+              && currentCatalog.getLossStage(assignment.groupId(), status.getHistoryEpoch())
+                  == PartitionLoss.Stage.UNCHECKED;
       if (status.role() == Role.LEADER && hosted.intakeBytes > 0) {
         loads.add(new ControlMessage.Load(assignment.groupId(), hosted.intakeBytes));
       }
@@ -192,7 +198,9 @@ public final class Reconciler {
         loads,
         reducedPartitions,
         reportedLateness,
-        config.maxClusterVersion());
+        config.maxClusterVersion(),
+        hasUncheckedLoss,
+        "");
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */

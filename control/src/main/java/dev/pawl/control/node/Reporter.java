@@ -21,13 +21,16 @@ public final class Reporter {
   private final Storage storage;
   private final PeerMessenger peers;
   private final Timers timers;
+  private final String certificateFingerprint;
 
   public Reporter(
       CatalogCopy catalogCopy,
       PartitionLoops loops,
       Storage storage,
       PeerMessenger peers,
-      Timers timers) {
+      Timers timers,
+      String certificateFingerprint) {
+    this.certificateFingerprint = certificateFingerprint;
     this.catalogCopy = catalogCopy;
     this.loops = loops;
     this.storage = storage;
@@ -56,7 +59,9 @@ public final class Reporter {
               parts.stream()
                   .map(ControlMessage.Report::lateness)
                   .reduce(Lateness.NONE, Lateness::plus),
-              parts.getFirst().maxClusterVersion()));
+              parts.getFirst().maxClusterVersion(),
+              parts.stream().anyMatch(ControlMessage.Report::hasUncheckedLoss),
+              certificateFingerprint));
     }
     scheduleReport();
   }

@@ -84,6 +84,7 @@ final class StatusSummary {
     List<ClusterStatus.Blocker> blockers = new ArrayList<>(losses.getBlockers());
     blockers.addAll(summary.findBlockers(losses, leaderless));
     summary.removeSuspendedLeaders(leaderIds);
+    summary.problems.addAll(LossSummary.describePipelines(catalog));
     return new ClusterStatus(
         catalog.getCluster().clusterId(),
         members,

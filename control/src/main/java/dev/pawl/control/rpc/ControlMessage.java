@@ -32,6 +32,8 @@ public sealed interface ControlMessage {
    * @param loads its partitions that received messages as leaders since the last report
    * @param reducedPartitions those that it leads with fewer voters than they last settled with
    * @param maxClusterVersion the highest cluster version that it supports
+   * @param hasUncheckedLoss whether it leads a partition whose history epoch is not checked
+   * @param certificateFingerprint empty without TLS
    */
   record Report(
       long catalogVersion,
@@ -39,7 +41,9 @@ public sealed interface ControlMessage {
       List<Load> loads,
       List<Integer> reducedPartitions,
       Lateness lateness,
-      int maxClusterVersion)
+      int maxClusterVersion,
+      boolean hasUncheckedLoss,
+      String certificateFingerprint)
       implements ControlMessage {}
 
   record Arrival(int partition, long assignmentVersion, boolean isCopyingHistory) {}

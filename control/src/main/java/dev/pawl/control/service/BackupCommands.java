@@ -240,7 +240,8 @@ final class BackupCommands {
                 false,
                 modules,
                 subscriptions,
-                true));
+                true,
+                saved.isHeldAfterLoss()));
     for (String sha256 : stream.listBinaryHashes()) {
       if (current.findBinary(sha256) == null) {
         throw new PawlException(

@@ -7,6 +7,7 @@ import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
@@ -15,6 +16,7 @@ import dev.pawl.control.service.ModuleValidator.Source;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
+import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
@@ -103,6 +105,7 @@ public final class CatalogService {
   private final CheckedRemovals removals;
   private final CheckedDeploys deploys;
   private final ChangeLimiter limiter;
+  private final LossChecker lossChecker;
   private final UnfinishedRestore unfinishedRestore;
 
   public CatalogService(
@@ -129,6 +132,7 @@ public final class CatalogService {
     removals = new CheckedRemovals(writer, poller, rounds, changes);
     deploys = new CheckedDeploys(writer, poller, rounds, changes);
     limiter = new ChangeLimiter(clock);
+    lossChecker = new LossChecker(writer, timers, poller);
     unfinishedRestore = new UnfinishedRestore(writer, timers);
     new VersionCollector(writer, clock, timers, peers).start();
     new RolloutMonitor(writer, clock, timers, poller, rounds).start();
@@ -149,6 +153,16 @@ public final class CatalogService {
     } else {
       onChange(new Attempt(responder, request, changeId));
     }
+  }
+
+  /** Takes the parts of a node's heartbeat that are not for the controller. */
+  public void onReport(int nodeId, ControlMessage.Report report) {
+    if (report.hasUncheckedLoss()) {
+      lossChecker.requestRound();
+    }
+    writer.update(
+        transaction ->
+            new NodeCommands(transaction).pinCertificate(nodeId, report.certificateFingerprint()));
   }
 
   /** Answers every request that is still waiting, when the term has ended. */
@@ -246,6 +260,7 @@ public final class CatalogService {
       case BeginCatalogChange begin -> issueChangeId(transaction.getCatalog(), principal, begin);
       case CreateTenant(String tenant) -> tenants.createTenant(tenant);
       case RemoveTenant(String tenant) -> tenants.removeTenant(tenant);
+      case AcceptLoss(String tenant) -> tenants.acceptLoss(tenant);
       case ListTenants _ -> tenants.listTenants();
       case SetQuotas set -> tenants.setQuotas(set.tenant(), set.limits());
       case GetDefaultQuotas _ -> transaction.getCatalog().getDefaultQuotas();
@@ -383,7 +398,15 @@ public final class CatalogService {
           } else {
             change.run();
           }
-        });
+        },
+        // It is decided like any change, since the tenant or this leadership may have ended.
+        (failure, observed) ->
+            changes.execute(
+                new Attempt(observed, attempt.request(), attempt.changeId()),
+                transaction -> {
+                  new ModuleCommands(transaction, principal).authorize(target);
+                  throw failure.toException();
+                }));
   }
 
   /** A new stream needs no round, because a partition waits for a stream that it does not know. */

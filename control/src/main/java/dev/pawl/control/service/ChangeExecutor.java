@@ -1,6 +1,7 @@
 package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.RecentChanges;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
@@ -48,12 +49,18 @@ final class ChangeExecutor {
     ChangeRow decided = recent.find(attempt.changeId());
     if (decided != null) {
       answer(responder, decided);
-    } else if (recent.mayHaveForgotten(attempt.changeId())) {
+    } else if (recent.mayHaveForgotten(attempt.changeId()) || isOfSibling(attempt.changeId())) {
       responder.fail(ChangeId.createExpiredFailure());
     } else {
       return false;
     }
     return true;
+  }
+
+  /** The ids in such a change id say nothing about this incarnation's objects. */
+  private boolean isOfSibling(ChangeId changeId) {
+    long epoch = EpochStart.getEpochOfVersion(changeId.position());
+    return writer.getCatalog().getIncarnations().stream().anyMatch(it -> it.hasForgotten(epoch));
   }
 
   /** Runs {@code command}, unless another attempt has. If it throws, it changes nothing. */

@@ -5,6 +5,7 @@ import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +60,8 @@ public final class ModuleValidator {
       int tenantId,
       Source source,
       Responder responder,
-      BiConsumer<ValidModule, Responder> onValid) {}
+      BiConsumer<ValidModule, Responder> onValid,
+      BiConsumer<Failure, Responder> onInvalid) {}
 
   /** A tenant's deployments that have no answer yet. */
   private static final class Backlog {
@@ -88,17 +91,19 @@ public final class ModuleValidator {
   }
 
   /**
-   * Fails the request, or passes a valid module to {@code onValid} with the responder that must
-   * answer it. A tenant's modules are validated one at a time, so that they keep their order and
-   * cannot fill the background executor.
+   * Fails the request for lack of resources, or passes its result to {@code onValid} or {@code
+   * onInvalid} with the responder that must answer it. A tenant's modules are validated one at a
+   * time, so that they keep their order and cannot fill the background executor.
    */
   void validate(
       int tenantId,
       Source source,
       Responder responder,
-      BiConsumer<ValidModule, Responder> onValid) {
-    if (refuseIfTooLarge(responder, "module", source.wasm(), Limits.MAX_MODULE_BYTES)
-        || refuseIfTooLarge(responder, "configuration", source.config(), Limits.MAX_CONFIG_BYTES)) {
+      BiConsumer<ValidModule, Responder> onValid,
+      BiConsumer<Failure, Responder> onInvalid) {
+    Consumer<Failure> refuse = failure -> onInvalid.accept(failure, responder);
+    if (refuseIfTooLarge(refuse, "module", source.wasm(), Limits.MAX_MODULE_BYTES)
+        || refuseIfTooLarge(refuse, "configuration", source.config(), Limits.MAX_CONFIG_BYTES)) {
       return;
     }
     Backlog backlog = backlogsByTenant.computeIfAbsent(tenantId, _ -> new Backlog());
@@ -116,7 +121,8 @@ public final class ModuleValidator {
             backlogsByTenant.remove(tenantId);
           }
         };
-    backlog.unvalidated.add(new Upload(tenantId, source, responder.whenAnswered(release), onValid));
+    backlog.unvalidated.add(
+        new Upload(tenantId, source, responder.whenAnswered(release), onValid, onInvalid));
     if (backlog.unvalidated.size() == 1) {
       validateFirst(backlog.unvalidated);
     }
@@ -151,11 +157,13 @@ public final class ModuleValidator {
   }
 
   private static boolean refuseIfTooLarge(
-      Responder responder, String subject, byte[] bytes, int maxBytes) {
+      Consumer<Failure> refuse, String subject, byte[] bytes, int maxBytes) {
     if (bytes.length > maxBytes) {
-      responder.fail(
-          ErrorCode.TOO_LARGE,
-          "the %s has %d bytes, over the limit of %d".formatted(subject, bytes.length, maxBytes));
+      refuse.accept(
+          Failure.of(
+              ErrorCode.TOO_LARGE,
+              "the %s has %d bytes, over the limit of %d"
+                  .formatted(subject, bytes.length, maxBytes)));
     }
     return bytes.length > maxBytes;
   }
@@ -210,7 +218,8 @@ public final class ModuleValidator {
     } catch (PawlException e) {
       return () -> responder.fail(e.toFailure());
     } catch (InvalidModuleException e) {
-      return () -> responder.fail(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
+      Failure failure = Failure.of(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
+      return () -> upload.onInvalid().accept(failure, responder);
     } catch (RuntimeException e) {
       LOG.error("The loader failed on an uploaded module", e);
       return () -> responder.fail(ErrorCode.INTERNAL, "the loader failed on this module: " + e);

@@ -1,12 +1,14 @@
 package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.placement.ReplicaPlanner;
 import dev.pawl.protocol.CatalogRequest.NodePlacement;
 import dev.pawl.protocol.CatalogRequest.Nodes;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeSpec;
@@ -17,11 +19,15 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The requests that change the cluster's nodes. The controller then moves the replicas. */
 public final class NodeCommands {
   private static final int MAX_ADDRESS_LENGTH = 300;
   private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]+:\\d{1,5}");
+
+  /** An old disk may return with the configuration, and so the certificate, of its time. */
+  private static final int MAX_PINNED_CERTIFICATE_COUNT = 8;
 
   private final Transaction transaction;
 
@@ -87,6 +93,23 @@ public final class NodeCommands {
           catalog.getCluster().withAddressRevision(catalog.getCluster().addressRevision() + 1));
     }
     return new Done();
+  }
+
+  /** Records a member's certificate, so that it is recognized once its authority is withdrawn. */
+  void pinCertificate(int nodeId, String fingerprint) {
+    Catalog current = transaction.getCatalog();
+    List<String> pinned = current.getCertificateFingerprints(nodeId);
+    if (!fingerprint.isEmpty()
+        && !pinned.contains(fingerprint)
+        && current.findNode(nodeId) != null
+        && current.isEnabled(ClusterFeature.INCARNATIONS)) {
+      transaction.put(
+          new CertificatesRow(
+              nodeId,
+              Stream.concat(Stream.of(fingerprint), pinned.stream())
+                  .limit(MAX_PINNED_CERTIFICATE_COUNT)
+                  .toList()));
+    }
   }
 
   Nodes listNodes() {

@@ -2,20 +2,24 @@ package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
+import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.ReleasedStreams;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Tenants;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.CatalogRequest.Tokens;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.TokenSecrets;
 import java.time.Duration;
 import java.util.Collection;
@@ -62,6 +66,22 @@ final class TenantCommands {
       Revocations.addRemovedTenant(transaction, tenant, tokens);
     }
     return new Done();
+  }
+
+  ReleasedStreams acceptLoss(String name) {
+    TenantRow tenant = Checks.getTenant(catalog, principal, name);
+    if (!catalog.getLosses().stream().allMatch(PartitionLoss::isChecked)) {
+      throw new PawlException(
+          ErrorCode.CHANGE_EXPIRED,
+          "the check of the pipelines has not finished, and would hold them again; wait until 'pawl cluster status' no longer reports it, and run the command again");
+    }
+    List<StreamDefinition> held =
+        catalog.getStreams(tenant).stream()
+            .map(StreamRow::definition)
+            .filter(StreamDefinition::isHeldAfterLoss)
+            .toList();
+    held.forEach(stream -> transaction.put(new StreamRow(stream.withHoldAfterLoss(false))));
+    return new ReleasedStreams(held.stream().map(StreamDefinition::name).toList());
   }
 
   Tenants listTenants() {

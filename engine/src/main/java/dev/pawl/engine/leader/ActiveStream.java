@@ -2,6 +2,7 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
@@ -34,6 +35,19 @@ record ActiveStream(
       sum += depth == 1 ? module.getId() : module.touch();
     }
     return sum;
+  }
+
+  /** After a loss, an operator may still read and repair the instances of a held stream. */
+  boolean holdsRequests() {
+    return isHeld && (definition.isHeld() || !definition.isHeldAfterLoss());
+  }
+
+  /** Returns the refusal of a message while {@link StreamDefinition#isHeldAfterLoss}. */
+  Failure describeHoldAfterLoss() {
+    return Failure.of(
+        ErrorCode.UNAVAILABLE,
+        "stream %s/%s is held, because an accepted loss has left its pipeline inconsistent; an operator must restore the tenant from a backup, or run 'pawl tenant accept-loss %1$s'"
+            .formatted(definition.tenant(), definition.name()));
   }
 
   /** Returns the module with this name, or throws {@link ErrorCode#NOT_FOUND}. */

@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.ForwardFrames;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -25,6 +26,8 @@ final class ForwardBatch extends SendBatch {
 
   private final ClientSession session;
   private final OutboxWaits waits;
+  private final LeaderContext leader;
+  private final long requestId;
   private final List<MessageId> messageIds = new ArrayList<>();
   private final WireWriter outcomes = new WireWriter();
 
@@ -38,8 +41,8 @@ final class ForwardBatch extends SendBatch {
     super(session, session.getPrincipal(), Frames.getRequestId(frame), leader);
     this.session = session;
     this.waits = waits;
-    Frames.writeHeader(
-        outcomes, Frames.SEND_RESULT, Frames.getRequestId(frame), leader.partitionId());
+    this.leader = leader;
+    requestId = Frames.getRequestId(frame);
     MessageCursor message = new MessageCursor().wrap(frame, Frames.HEADER_BYTES, frame.length);
     while (message.advance()) {
       messageIds.add(
@@ -66,18 +69,22 @@ final class ForwardBatch extends SendBatch {
       writeLastApplied();
       lastRefused = id;
       writeOutcome(
-          id, false, rejection.equals(OUTBOX_FULL) ? waits.listAwaited(id.streamId()) : Set.of());
+          outcomes,
+          id,
+          false,
+          rejection.equals(OUTBOX_FULL) ? waits.listAwaited(id.streamId()) : Set.of());
     }
   }
 
   private void writeLastApplied() {
     if (lastApplied != null) {
-      writeOutcome(lastApplied, true, Set.of());
+      writeOutcome(outcomes, lastApplied, true, Set.of());
       lastApplied = null;
     }
   }
 
-  private void writeOutcome(MessageId id, boolean isApplied, Set<Long> awaitedOutboxIds) {
+  private static void writeOutcome(
+      WireWriter outcomes, MessageId id, boolean isApplied, Set<Long> awaitedOutboxIds) {
     outcomes.writeVarint(id.outboxId()).writeVarint(id.streamId()).writeVarint(id.sequence());
     outcomes.writeBoolean(isApplied).writeVarint(awaitedOutboxIds.size());
     awaitedOutboxIds.forEach(outcomes::writeVarint);
@@ -86,8 +93,13 @@ final class ForwardBatch extends SendBatch {
   @Override
   Reply takeReply() {
     writeLastApplied();
-    Reply reply = new Reply(session, outcomes.toByteArray());
-    outcomes.truncate(Frames.HEADER_BYTES);
+    WireWriter frame =
+        Frames.writeHeader(new WireWriter(), Frames.SEND_RESULT, requestId, leader.partitionId());
+    long position = leader.state().getPosition();
+    writeOutcome(frame, new MessageId(ForwardFrames.POSITION_OUTCOME, 0, position), true, Set.of());
+    frame.writeRaw(outcomes.toByteArray(), 0, outcomes.getSize());
+    Reply reply = new Reply(session, frame.toByteArray());
+    outcomes.truncate(0);
     hasOutcomes = false;
     return reply;
   }

@@ -31,11 +31,13 @@ final class ForwardLink {
   private static final int FULL_FRAME_BYTES = 256 << 10;
   private static final int LOAD_BYTES = 64 << 10;
   private static final int MAX_LOAD_COUNT = 4;
+  private static final long NO_POSITION = -1;
   static final long MAX_IDLE_NANOS = 60_000_000_000L;
 
   private final LeaderContext leader;
   private final int partition;
   private final OutboxWaits waits;
+  private final LossTraces traces;
   private final Supplier<ErasureFilter> committedFilter;
   private final Map<OutboxQueue.Id, Delivery> deliveriesById = new LinkedHashMap<>();
   private final Deque<Delivery> readyDeliveries = new ArrayDeque<>();
@@ -57,11 +59,13 @@ final class ForwardLink {
       LeaderContext leader,
       int partition,
       OutboxWaits waits,
+      LossTraces traces,
       Supplier<ErasureFilter> committedFilter) {
     this.committedFilter = committedFilter;
     this.leader = leader;
     this.partition = partition;
     this.waits = waits;
+    this.traces = traces;
     selectNode(Replica.NO_NODE);
   }
 
@@ -210,30 +214,41 @@ final class ForwardLink {
       failureCount = 0;
       lastAnswerNanos = getNowNanos();
     }
+    long position = NO_POSITION;
     for (WireReader reader = Frames.readBody(answer); reader.hasRemaining(); ) {
-      int streamId = ForwardFrames.getStreamId(reader.readVarint());
+      long outboxId = reader.readVarint();
+      int streamId = ForwardFrames.getStreamId(outboxId);
       Delivery delivery =
           deliveriesById.get(new OutboxQueue.Id(streamId, reader.readCount(), partition));
       long sequence = reader.readVarint();
       boolean isApplied = reader.readBoolean();
       List<Long> awaitedOutboxIds = reader.readList(WireReader::readVarint);
+      if (outboxId == ForwardFrames.POSITION_OUTCOME) {
+        position = sequence;
+        if (leader.loop().directory().getDefinitions().isPositionLost(partition, position)) {
+          return; // A delayed answer: the destination no longer has these messages.
+        }
+      }
       if (delivery == null || removeIfEmpty(delivery)) {
         continue;
       }
       if (isApplied) {
-        acknowledge(delivery, sequence);
+        acknowledge(delivery, sequence, position);
       } else if (delivery.getInFlightBytes() > 0) {
         backOff(delivery, awaitedOutboxIds);
       }
     }
   }
 
-  private void acknowledge(Delivery delivery, long sequence) {
+  private void acknowledge(Delivery delivery, long sequence, long position) {
     long oldBytes = delivery.getInFlightBytes();
     Delivery.Acknowledged acknowledged = delivery.acknowledge(sequence, getNowNanos());
     if (acknowledged.messageCount() > 0) {
       addInFlightBytes(delivery, delivery.getInFlightBytes() - oldBytes);
       waits.setAwaited(delivery.queue.getId(), List.of());
+      if (position != NO_POSITION) {
+        traces.logReceipt(delivery.queue, position);
+      }
       trim(
           delivery,
           Outboxes.encodeTrimValue(acknowledged.messageCount(), acknowledged.chargedBytes()));
@@ -305,7 +320,7 @@ final class ForwardLink {
     nextPollNanos = Long.MAX_VALUE;
     for (Delivery delivery : List.copyOf(deliveriesById.values())) {
       if (delivery.queue.getCount() > 0 && !leader.replica().isHandingOver()) {
-        acknowledge(delivery, Sources.NO_SEQUENCE);
+        acknowledge(delivery, Sources.NO_SEQUENCE, NO_POSITION);
       }
       if (removeIfEmpty(delivery)) {
         continue;

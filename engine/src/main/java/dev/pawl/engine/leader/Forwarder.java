@@ -20,6 +20,7 @@ final class Forwarder {
   private final Int2ObjectHashMap<ForwardLink> linksByPartition = new Int2ObjectHashMap<>();
   private final List<ForwardLink> links = new ArrayList<>();
   private final OutboxWaits waits;
+  private final LossTraces traces;
 
   /** The queues with messages that have not been passed to the commit gate. */
   private List<OutboxQueue> ungatedQueues;
@@ -33,7 +34,8 @@ final class Forwarder {
   private long committedPosition;
   private long nextPollNanos = Long.MAX_VALUE;
 
-  Forwarder(LeaderContext leader) {
+  Forwarder(LeaderContext leader, LossTraces traces) {
+    this.traces = traces;
     this.leader = leader;
     waits = new OutboxWaits(leader.partitionId());
     gatedFilter = committedFilter = leader.state().getErasures().getFilter();
@@ -101,19 +103,23 @@ final class Forwarder {
   }
 
   private ForwardLink addLink(int partition) {
-    links.add(new ForwardLink(leader, partition, waits, () -> committedFilter));
+    links.add(new ForwardLink(leader, partition, waits, traces, () -> committedFilter));
     return links.getLast();
   }
 
   void onAnswer(int nodeId, byte[] frame) {
     ForwardLink link = linksByPartition.get(ForwardFrames.getSendingPartition(frame));
-    if (link != null && !isPaused) {
+    if (link != null && !isStopped()) {
       link.onAnswer(nodeId, ForwardFrames.decodeAnswer(frame));
     }
   }
 
+  private boolean isStopped() {
+    return isPaused || !traces.isChecked();
+  }
+
   void endTurn() {
-    if (isPaused) {
+    if (isStopped()) {
       return;
     }
     if (getNowNanos() >= nextPollNanos) {
@@ -132,7 +138,7 @@ final class Forwarder {
   }
 
   long getNextDeadlineNanos() {
-    if (isPaused) {
+    if (isStopped()) {
       return Long.MAX_VALUE;
     }
     for (ForwardLink link : links) {

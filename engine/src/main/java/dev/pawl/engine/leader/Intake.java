@@ -252,7 +252,10 @@ final class Intake {
       ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
     if (!leader.canRunCallbacks(stream)) {
       outages.updateOutage(stream);
-      if (leader.replica().isOutOfSpace()) {
+      if (stream.definition().isHeldAfterLoss()) {
+        reject(stream, batch, ordinal, stream.describeHoldAfterLoss());
+        return Task.Progress.DONE;
+      } else if (leader.replica().isOutOfSpace()) {
         reject(stream, batch, ordinal, VOLUME_FULL);
         return Task.Progress.DONE;
       }

@@ -25,6 +25,7 @@ public final class Leader {
   private final StorageQuotas quotas;
   private final StreamOutages outages;
   private final Intake intake;
+  private final LossTraces traces;
   private final Forwarder forwarder;
   private final TimerDispatch timers;
   private final OutputReads outputs;
@@ -54,7 +55,8 @@ public final class Leader {
     GuestLogs logs = new GuestLogs(loop);
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
-    forwarder = new Forwarder(context);
+    traces = new LossTraces(context, quotas);
+    forwarder = new Forwarder(context, traces);
     outages = new StreamOutages(context, quotas);
     intake = new Intake(context, callbacks, quotas, forwarder, outages, watchdog);
     timers = new TimerDispatch(context, timerHold, callbacks, quotas, outages);
@@ -74,7 +76,8 @@ public final class Leader {
             outputs,
             housekeeping,
             backups,
-            restores);
+            restores,
+            traces);
     long skippedCount = state.getPosition() == 0 ? 0 : SKIPPED_COUNT_PER_TERM;
     log.append(RecordType.START_TERM, 0, 0, skippedCount, replica.getHistoryEpoch());
   }
@@ -84,6 +87,9 @@ public final class Leader {
     if (Frames.getType(frame) == Frames.SEND || session instanceof ForwardSession) {
       // The missing revision may revoke the session's token, so its messages must not wait for it.
       context.loop().directory().requireRevision(context.state().getRevision());
+      if (session instanceof ForwardSession) {
+        traces.requireChecked();
+      }
       intake.onSend(session, frame);
       return;
     }

@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.replication.Replica;
 
 /** What the parts of one {@link Leader} share. */
@@ -14,6 +15,17 @@ record LeaderContext(
   /** Returns whether the catalog is at least as new as any that a leader has worked with. */
   boolean isCatalogCurrent() {
     return loop.directory().getRevision() >= state.getRevision();
+  }
+
+  /** Returns how far the catalog has checked what this partition lost before its history epoch. */
+  PartitionLoss.Stage getLossStage() {
+    long historyEpoch = replica.getHistoryEpoch();
+    if (historyEpoch == 0) {
+      return PartitionLoss.Stage.CHECKED;
+    }
+    return loop.directory().getRevision() >= 0 && isCatalogCurrent()
+        ? loop.directory().getDefinitions().getLossStage(partitionId, historyEpoch)
+        : PartitionLoss.Stage.UNCHECKED;
   }
 
   /** Returns whether the partition can take on callbacks now. */
@@ -33,6 +45,7 @@ record LeaderContext(
 
   private boolean canLog() {
     return isCatalogCurrent()
+        && getLossStage() != PartitionLoss.Stage.UNCHECKED
         && replica.hasCapacity()
         && !loop.queueBudget().isFull()
         && log.hasTrustedTime();

@@ -227,14 +227,13 @@ final class LeaderLog {
 
   /** Like {@link #appendMessage}, for a message from an outbox. */
   void appendForwardedMessage(ActiveStream stream, MessageCursor message, Execution execution) {
-    apply(
-        openEntry()
-            .writeStreamRecord(
-                RecordType.FORWARD_MARK,
-                stream.tenant().getId(),
-                stream.id(),
-                message.getSourceId(),
-                message.getSequence()));
+    // Its step of the position lets the sender's receipt show whether this entry was lost.
+    appendToOpenEntry(
+        RecordType.FORWARD_MARK,
+        stream.tenant().getId(),
+        stream.id(),
+        message.getSourceId(),
+        message.getSequence());
     appendCheckpoints(stream, execution);
   }
 

@@ -9,6 +9,7 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.CheckLosses;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
@@ -30,7 +31,6 @@ import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
-import dev.pawl.protocol.PartitionRequest.ListPipelines;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import dev.pawl.protocol.PartitionRequest.MigrateInstances;
@@ -77,6 +77,7 @@ final class RequestRouter {
   private final ErasureRequests erasures;
   private final BackupRequests backups;
   private final RestoreRequests restores;
+  private final LossTraces traces;
   private final Changes changes;
   private final QuotaLoans loans;
   private final Set<Call> openCalls = new LinkedHashSet<>();
@@ -91,7 +92,9 @@ final class RequestRouter {
       OutputReads outputs,
       Housekeeping housekeeping,
       BackupRequests backups,
-      RestoreRequests restores) {
+      RestoreRequests restores,
+      LossTraces traces) {
+    this.traces = traces;
     this.backups = backups;
     this.restores = restores;
     this.leader = leader;
@@ -230,14 +233,17 @@ final class RequestRouter {
       case GetModuleUsage request -> usage.getModuleUsage(call, request.modules());
       case ExchangeQuotaUse request -> call.replyAfterCommit(loans.exchangeUse(request));
       case GetTotals request -> usage.getTotals(call, request.tenantId());
-      case ListPipelines _ -> usage.listPipelines(call);
+      case CheckLosses request -> traces.checkLosses(call, request.revision());
       case EvictInstances request ->
           RequestTask.submit(
               leader,
               call,
               authorize(call, request.streamId()),
               new InstanceEviction(leader, callbacks, call, request)::runStep);
-      case PauseForwarding request -> backups.pauseForwarding(call, request.backupId());
+      case PauseForwarding request -> {
+        traces.requireChecked(); // The backup would lack the holds that the check finds.
+        backups.pauseForwarding(call, request.backupId());
+      }
       case TakeCut request -> backups.takeCut(call, request.backupId(), request.pause());
       case ResumeForwarding request -> backups.resumeForwarding(call, request.backupId());
       case ReadCut _, HoldCut _ -> throw BackupRequests.createInterruptedError();

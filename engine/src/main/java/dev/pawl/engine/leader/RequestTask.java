@@ -44,7 +44,7 @@ record RequestTask(
     }
     try {
       ActiveStream stream = leader.loop().directory().get(streamId);
-      boolean canRun = !stream.isHeld() && leader.isCatalogCurrent();
+      boolean canRun = !stream.holdsRequests() && leader.isCatalogCurrent();
       return canRun ? step.apply(stream) : Progress.BLOCKED;
     } catch (PawlException e) {
       fail(e.toFailure());

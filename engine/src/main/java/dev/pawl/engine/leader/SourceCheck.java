@@ -114,12 +114,15 @@ final class SourceCheck {
    * in its outbox. An accepted loss on either side can leave the mark above that, but not below.
    */
   @Nullable Failure checkForwarded(MessageCursor message, Tenant tenant, long markedSequence) {
-    if (message.getPreviousSequence() > markedSequence) {
+    StreamDirectory directory = leader.loop().directory();
+    int sendingPartition = ForwardFrames.getPartition(message.getSourceId());
+    // A message that its sender has lost was delayed, so no sender awaits this answer.
+    if (message.getPreviousSequence() > markedSequence
+        || directory.getDefinitions().isPositionLost(sendingPartition, message.getSequence())) {
       return OUT_OF_ORDER;
     } else if (markedSequence != Sources.NO_SEQUENCE) {
       return null;
     }
-    StreamDirectory directory = leader.loop().directory();
     int sendingStreamId = ForwardFrames.getStreamId(message.getSourceId());
     return directory.find(sendingStreamId) == null
         ? directory.explainMissing(sendingStreamId)

@@ -246,7 +246,8 @@ final class StorageQuotas {
     long limit =
         Math.max(
             tenant.getQuotas().sourceCount(), (long) MIN_STREAM_PAIR_COUNT * getPartitionCount());
-    return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) < limit
+    // Receipts count too, and are about as many.
+    return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) / 2 < limit
         ? checkMarkMemory(tenant, Resource.FORWARD_MARKS)
         : Tenant.describeQuota("source-count", limit);
   }

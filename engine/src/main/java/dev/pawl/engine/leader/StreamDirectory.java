@@ -151,7 +151,9 @@ public final class StreamDirectory {
     stream =
         new ActiveStream(
             streamId,
-            definition.isHeld() || definitions.isRestoring(streamId),
+            definition.isHeld()
+                || definition.isHeldAfterLoss()
+                || definitions.isRestoring(streamId),
             hasRollout,
             tenant,
             modules,

@@ -13,8 +13,6 @@ import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.ModuleUsage;
 import dev.pawl.protocol.PartitionRequest.ModuleUsages;
-import dev.pawl.protocol.PartitionRequest.Pipeline;
-import dev.pawl.protocol.PartitionRequest.Pipelines;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Totals;
@@ -29,7 +27,6 @@ import java.util.List;
 /** Reports what a partition holds for its streams. */
 final class UsageRequests {
   private static final int TOTALS_BYTES = 40;
-  private static final int PIPELINE_BYTES = 32;
   private static final int MODULE_USAGE_BYTES = 256;
 
   private final LeaderContext leader;
@@ -78,12 +75,6 @@ final class UsageRequests {
         leader.state().getTotals().list(id -> id == tenantId || tenantId == Principal.ALL_TENANTS);
     call.reserveReply((long) TOTALS_BYTES * totals.size());
     call.replyAfterConfirmation(new Totals(totals));
-  }
-
-  void listPipelines(Call call) {
-    List<Pipeline> pipelines = leader.state().getMarks().listPipelines();
-    call.reserveReply((long) PIPELINE_BYTES * pipelines.size());
-    call.replyAfterConfirmation(new Pipelines(pipelines));
   }
 
   void getModuleUsage(Call call, List<ModuleId> ids) {

@@ -92,7 +92,8 @@ public enum RecordType {
   KEY_SEQUENCE,
   /**
    * {@code tenant, stream, id, value}: sets the stream's mark for the messages from the outbox
-   * {@code id} to the sequence {@code value}. The message's checkpoints follow.
+   * {@code id} to the sequence {@code value}. The message's checkpoints follow. With the id of a
+   * receipt, it sets that to the position {@code value}.
    */
   FORWARD_MARK,
   /** {@code tenant, stream, id, value}: removes messages from an outbox; see {@code Outboxes}. */

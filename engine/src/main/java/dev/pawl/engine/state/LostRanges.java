@@ -1,5 +1,6 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.protocol.PartitionLoss.Range;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import java.util.ArrayList;
@@ -10,9 +11,6 @@ import java.util.List;
  * of them in the history that was lost.
  */
 public final class LostRanges {
-  /** Both bounds are excluded: one is the last surviving value, the other the epoch's first. */
-  private record Range(long after, long before) {}
-
   private final List<Range> ranges = new ArrayList<>();
 
   /** Returns the counter's value in an epoch that starts at {@code floor}. */
@@ -24,8 +22,12 @@ public final class LostRanges {
   }
 
   public boolean contains(long value) {
-    return !ranges.isEmpty()
-        && ranges.stream().anyMatch(range -> range.after() < value && value < range.before());
+    return !ranges.isEmpty() && ranges.stream().anyMatch(range -> range.contains(value));
+  }
+
+  /** Returns the ranges that end above {@code floor}. */
+  List<Range> listAbove(long floor) {
+    return ranges.stream().filter(range -> range.before() > floor).toList();
   }
 
   void writeTo(WireWriter writer) {

@@ -2,6 +2,7 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.state.RowKind.TableLoad;
 import dev.pawl.protocol.FormatVersions;
+import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.Replica;
@@ -304,6 +305,11 @@ public final class PartitionState {
   /** Returns the positions, and so the generations, that were lost with a part of the log. */
   public LostRanges getLostPositions() {
     return lostPositions;
+  }
+
+  /** Returns the positions that were lost at the starts of later history epochs than this one. */
+  public List<PartitionLoss.Range> listPositionsLostAfter(long historyEpoch) {
+    return lostPositions.listAbove(historyEpoch << HISTORY_EPOCH_SHIFT);
   }
 
   /** Returns the sequences, and so the cursors, that were lost with a part of the log. */

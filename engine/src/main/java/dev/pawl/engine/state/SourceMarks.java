@@ -27,7 +27,8 @@ import org.agrona.collections.IntHashSet;
  * </pre>
  *
  * <p>The marks of forwarded messages have the negated stream id, which no client can name. They
- * stay until one of the two streams is removed.
+ * stay until one of the two streams is removed. So do the {@linkplain ForwardFrames#getReceiptId
+ * receipts}, which are such marks with the two streams exchanged.
  */
 public final class SourceMarks implements RowKind {
   public static final int NO_SLOT = -1;
@@ -127,11 +128,22 @@ public final class SourceMarks implements RowKind {
     return streamIds;
   }
 
-  /** Returns the distinct pairs of streams that the marks of forwarded messages name. */
-  public List<Pipeline> listPipelines() {
+  /** Tests a position of another partition, which a mark of forwarded messages or a receipt has. */
+  public interface PositionFilter {
+    boolean test(int partition, long position);
+  }
+
+  /** Returns the distinct pairs of streams of the marks and receipts that pass {@code filter}. */
+  public List<Pipeline> listPipelines(PositionFilter filter) {
     return IntStream.iterate(0, slot -> slot < sizeBytes, slot -> slot + SLOT_BYTES)
         .filter(slot -> getSendingStreamId(slot) != 0)
-        .mapToObj(slot -> new Pipeline(getSendingStreamId(slot), -getStreamId(slot)))
+        .filter(
+            slot -> filter.test(ForwardFrames.getPartition(getSourceId(slot)), getSequence(slot)))
+        .mapToObj(
+            slot ->
+                ForwardFrames.isReceiptId(getSourceId(slot))
+                    ? new Pipeline(-getStreamId(slot), getSendingStreamId(slot))
+                    : new Pipeline(getSendingStreamId(slot), -getStreamId(slot)))
         .distinct()
         .toList();
   }
@@ -288,14 +300,14 @@ public final class SourceMarks implements RowKind {
       int streamId = Bytes.getInt(marks, offset);
       long sourceId = Bytes.getLong(marks, offset + SOURCE_ID_OFFSET);
       long sequence = Bytes.getLong(marks, offset + SEQUENCE_OFFSET);
-      if (streamId < 0) {
+      if (streamId < 0 && !ForwardFrames.isReceiptId(sourceId)) {
         items.add(
             new SavedForwardMark(
                 -streamId,
                 ForwardFrames.getStreamId(sourceId),
                 ForwardFrames.getPartition(sourceId),
                 sequence));
-      } else if (Sources.isNamed(sourceId)) {
+      } else if (streamId > 0 && Sources.isNamed(sourceId)) {
         items.add(
             new SavedMark(
                 streamId,

@@ -1,5 +1,6 @@
 package dev.pawl.server.config;
 
+import dev.pawl.control.catalog.Secrets;
 import dev.pawl.protocol.NodeTrustManager;
 import java.io.IOException;
 import java.security.cert.CertificateException;
@@ -14,8 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The time in which every certificate of a node's chain is valid. */
-public record CertificateValidity(Instant start, Instant end) {
+/**
+ * The time in which every certificate of a node's chain is valid.
+ *
+ * @param fingerprint the SHA-256 of the node's own certificate, in hexadecimal
+ */
+public record CertificateValidity(Instant start, Instant end, String fingerprint) {
   private static final Logger LOG = LoggerFactory.getLogger(CertificateValidity.class);
   private static final Duration WARNING_PERIOD = Duration.ofDays(30);
   private static final Duration LOG_INTERVAL = Duration.ofHours(6);
@@ -25,7 +30,8 @@ public record CertificateValidity(Instant start, Instant end) {
       List<X509Certificate> chain = NodeTrustManager.readCertificates(tls.certificate());
       return new CertificateValidity(
           Collections.max(chain.stream().map(link -> link.getNotBefore().toInstant()).toList()),
-          Collections.min(chain.stream().map(link -> link.getNotAfter().toInstant()).toList()));
+          Collections.min(chain.stream().map(link -> link.getNotAfter().toInstant()).toList()),
+          Secrets.computeSha256(chain.getFirst().getEncoded()));
     } catch (CertificateException e) {
       throw new IOException("cannot load " + tls.certificate() + ": " + e.getMessage(), e);
     }

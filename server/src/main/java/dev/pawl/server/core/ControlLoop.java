@@ -188,7 +188,14 @@ final class ControlLoop implements NodeLoop {
                 timers,
                 environment.getClock()),
             new TrafficReader(partitionLoops, environment.getClock()));
-    reporter = new Reporter(catalogCopy, partitionLoops, resources.storage(), peers, timers);
+    reporter =
+        new Reporter(
+            catalogCopy,
+            partitionLoops,
+            resources.storage(),
+            peers,
+            timers,
+            environment.getCertificateFingerprint());
     validator =
         new ModuleValidator(
             environment.getGuestRuntime(),
@@ -350,6 +357,7 @@ final class ControlLoop implements NodeLoop {
   private void onCatalogChanged(List<Mutation> mutations) {
     VersionCheck.requireSupported(
         catalogCopy.getCatalog(), settings.spec().id(), settings.control().maxClusterVersion());
+    overrides.onCatalog(catalogCopy.getCatalog());
     boolean hasNodeChanged = false;
     boolean hasRevokedToken = false;
     for (Mutation mutation : mutations) {
@@ -456,7 +464,7 @@ final class ControlLoop implements NodeLoop {
         }
         writer.update(transaction -> Controller.createCatalog(transaction, identity));
       }
-      new EpochStarter(overrides, formation, catalogCopy, host, peers)
+      new EpochStarter(overrides, formation, catalogCopy, host, peers, random)
           .start(writer, () -> startServices(writer));
     }
 
@@ -522,6 +530,7 @@ final class ControlLoop implements NodeLoop {
     public void onReport(int fromNodeId, ControlMessage.Report report) {
       if (leadership != null) {
         leadership.controller().onReport(fromNodeId, report);
+        leadership.service().onReport(fromNodeId, report);
       }
     }
 

@@ -161,6 +161,11 @@ public final class Node {
     return controlLoop.getClusterId();
   }
 
+  /** Returns this node's copy, which may be empty or outdated. */
+  public Catalog getCatalog() {
+    return controlLoop.getCatalogCopy().getCatalog();
+  }
+
   /** Returns this node's copy of the catalog, or null if it has none yet. */
   public @Nullable Definitions findDefinitions() {
     Catalog catalog = controlLoop.getCatalogCopy().getCatalog();

@@ -15,6 +15,11 @@ import java.util.function.LongSupplier;
 public interface NodeEnvironment extends PeerDirectory {
   Clock getClock();
 
+  /** Returns that of the node's certificate, or an empty string if it has none. */
+  default String getCertificateFingerprint() {
+    return "";
+  }
+
   GuestRuntime getGuestRuntime();
 
   /** Returns the executor that validates and compiles modules off the loops. */

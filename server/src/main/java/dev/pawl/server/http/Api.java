@@ -206,6 +206,11 @@ final class Api {
             Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
             Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
             Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant), "change_id"),
+            Route.of(
+                "POST",
+                TENANT + "/accept-loss",
+                bindAdmin(CatalogEndpoints::acceptLoss),
+                "change_id"),
             Route.of("GET", TENANT + "/quotas", bindAdmin(QuotaEndpoints::getQuotas)),
             Route.of("PATCH", TENANT + "/quotas", bindAdmin(QuotaEndpoints::changeQuotas))
                 .withInputs(BODY)

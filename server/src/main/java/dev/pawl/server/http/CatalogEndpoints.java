@@ -2,6 +2,7 @@ package dev.pawl.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
 import dev.pawl.client.WarmUp;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
@@ -45,6 +46,12 @@ final class CatalogEndpoints {
   static FullHttpResponse removeTenant(Exchange exchange, Admin admin) {
     admin.removeTenant(exchange.getPathParameter("tenant"));
     return Responses.createEmpty();
+  }
+
+  static FullHttpResponse acceptLoss(Exchange exchange, Admin admin) {
+    ObjectNode body = Responses.createObject();
+    admin.acceptLoss(exchange.getPathParameter("tenant")).forEach(body.putArray("streams")::add);
+    return Responses.createJson(body);
   }
 
   static FullHttpResponse createToken(Exchange exchange, Admin admin) throws IOException {

@@ -45,13 +45,20 @@ final class GatewayClient {
   /** Connects on first use, and again after a failure. */
   Connected getConnected() {
     CompletableFuture<Connected> current = attempt;
-    return PawlClient.await(
-        current == null || current.isCompletedExceptionally() ? startAttempt() : current);
+    return PawlClient.await(current == null || isUnusable(current) ? startAttempt() : current);
+  }
+
+  private static boolean isUnusable(CompletableFuture<Connected> attempt) {
+    return attempt.isDone()
+        && (attempt.isCompletedExceptionally() || attempt.join().client().isSuperseded());
   }
 
   private synchronized CompletableFuture<Connected> startAttempt() {
     CompletableFuture<Connected> current = attempt;
-    if (current == null || current.isCompletedExceptionally()) {
+    if (current == null || isUnusable(current)) {
+      if (current != null) {
+        var _ = current.thenAcceptAsync(old -> old.client().close(), Thread::startVirtualThread);
+      }
       current = CompletableFuture.supplyAsync(this::connect, Thread::startVirtualThread);
       attempt = current;
     }

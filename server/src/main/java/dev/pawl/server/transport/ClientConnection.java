@@ -7,6 +7,7 @@ import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.Pool;
@@ -51,6 +52,10 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private final Connection connection;
   private final Channel channel;
   private final Authentication authentication;
+
+  /** Those that the handshake has named. */
+  private final List<Incarnation> incarnations;
+
   private final FrameQueue replies;
   private final Pools pools;
   private final int tenantId;
@@ -80,7 +85,12 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private boolean isFrameCheckScheduled;
   private long unreadReplyBytes;
 
-  ClientConnection(Transport transport, Connection connection, Authentication authentication) {
+  ClientConnection(
+      Transport transport,
+      Connection connection,
+      Authentication authentication,
+      List<Incarnation> incarnations) {
+    this.incarnations = incarnations;
     this.transport = transport;
     this.connection = connection;
     this.authentication = authentication;
@@ -209,6 +219,8 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     if (frame.length == PING_BYTES && Arrays.equals(frame, encodePing(requestId))) {
       // Answered here, so that a client does not take a busy loop for a dead node.
       sendPingReply(requestId);
+    } else if (!incarnations.equals(transport.getHandler().getIncarnations())) {
+      connection.abort("the cluster has a new incarnation, which the client must check");
     } else if (Frames.getType(frame) == Frames.DELEGATE) {
       if (!authentication.equals(Authentication.OPERATOR)) {
         throw new MalformedDataException("only operator-token may send a DELEGATE frame");

@@ -1,8 +1,10 @@
 package dev.pawl.server.transport;
 
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.server.core.Authentication;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface FrameHandler {
   long getClusterId();
+
+  List<Incarnation> getIncarnations();
+
+  /** Returns those of the certificates that a node, even a removed one, has last reported. */
+  List<String> getCertificateFingerprints(int nodeId);
 
   @Nullable ClusterEpoch findClusterEpoch();
 

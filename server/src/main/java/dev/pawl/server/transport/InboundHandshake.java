@@ -6,7 +6,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
@@ -141,9 +140,10 @@ final class InboundHandshake implements Connection.Listener {
               transport.getConfig().nodeId(),
               transport.getHandler().getClusterId(),
               authentication.principal(),
-              findSignedEpoch());
+              transport.findSignedEpoch(),
+              transport.getHandler().getIncarnations());
       connection.writeHandshakeFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, welcome));
-      transport.acceptClient(authentication, connection);
+      transport.acceptClient(authentication, connection, welcome.incarnations());
     }
   }
 
@@ -155,13 +155,6 @@ final class InboundHandshake implements Connection.Listener {
             transport.getConfig().clusterSecrets(), handler.getClusterId(), signed)) {
       handler.onClusterEpoch(signed.epoch());
     }
-  }
-
-  private @Nullable SignedEpoch findSignedEpoch() {
-    FrameHandler handler = transport.getHandler();
-    ClusterEpoch epoch = handler.findClusterEpoch();
-    String secret = transport.getConfig().clusterSecrets().getFirst();
-    return epoch == null ? null : Signatures.signEpoch(secret, handler.getClusterId(), epoch);
   }
 
   private void refuseClient(long requestId, Throwable error) {

@@ -5,6 +5,7 @@ import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.PeerGreeting.Side;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -129,13 +130,26 @@ final class Peer {
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
   }
 
-  /** A node that refuses the current secret may be obsolete, and have any of the replaced ones. */
-  private void sendNextEpochNotice() {
-    List<SignedEpoch> epochs = transport.getEpochsOfReplacedSecrets();
+  /**
+   * A node that refuses the current secret may be obsolete, and have any of the replaced ones. One
+   * with which TLS fails may have the current one too, and a certificate of a replaced authority.
+   */
+  private void sendNextEpochNotice(boolean hasVerifiedCertificate) {
+    List<SignedEpoch> epochs = new ArrayList<>(transport.getEpochsOfReplacedSecrets());
+    List<String> fingerprints = List.of();
+    if (!hasVerifiedCertificate) {
+      fingerprints = transport.getHandler().getCertificateFingerprints(nodeId);
+      SignedEpoch current = transport.findSignedEpoch();
+      if (fingerprints.isEmpty() || current == null) {
+        return;
+      }
+      epochs.add(current);
+    }
     if (!epochs.isEmpty() && !transport.isClosed()) {
       EpochNotice.sendEpoch(
           transport,
           address,
+          fingerprints,
           ioThread,
           epochs.get(Math.floorMod(epochNoticeCount++, epochs.size())));
     }
@@ -160,9 +174,7 @@ final class Peer {
 
     @Override
     public void onClosed(@Nullable String failure) {
-      if (hasSentProof) {
-        sendNextEpochNotice();
-      }
+      sendNextEpochNotice(hasSentProof);
       onFailure(Objects.requireNonNullElse(failure, closeReason));
     }
 

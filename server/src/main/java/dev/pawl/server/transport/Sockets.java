@@ -26,16 +26,19 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.FingerprintTrustManagerFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,8 +130,11 @@ public final class Sockets implements AutoCloseable {
     }
   }
 
-  /** Connects to a peer, whose certificate must be valid for the host of {@code address}. */
-  Future<Channel> connect(Address address, EventLoop ioThread) {
+  /**
+   * Connects to a peer. Its certificate must have one of {@code fingerprints} or, if that is empty,
+   * be valid for the host of {@code address}.
+   */
+  Future<Channel> connect(Address address, List<String> fingerprints, EventLoop ioThread) {
     Promise<Channel> result = ioThread.newPromise();
     resolver.execute(
         () -> {
@@ -137,7 +143,8 @@ public final class Sockets implements AutoCloseable {
             if (ioThread.isShuttingDown()) {
               return;
             }
-            ChannelFuture connected = connectResolved(address, resolved, ioThread);
+            ChannelFuture connected =
+                connectResolved(address, resolved, selectClientTls(fingerprints), ioThread);
             var _ =
                 connected.addListener(
                     _ -> {
@@ -154,9 +161,22 @@ public final class Sockets implements AutoCloseable {
     return result;
   }
 
+  private @Nullable SslContext selectClientTls(List<String> fingerprints) throws SSLException {
+    if (clientTls == null || fingerprints.isEmpty()) {
+      return clientTls;
+    }
+    return SslContextBuilder.forClient()
+        .trustManager(
+            FingerprintTrustManagerFactory.builder("SHA-256").fingerprints(fingerprints).build())
+        .endpointIdentificationAlgorithm(null)
+        .protocols(TLS_PROTOCOL)
+        .build();
+  }
+
   private ChannelFuture connectResolved(
-      Address address, InetSocketAddress resolved, EventLoop ioThread) throws IOException {
-    if (clientTls == null && !requireNonNull(resolved.getAddress()).isLoopbackAddress()) {
+      Address address, InetSocketAddress resolved, @Nullable SslContext tls, EventLoop ioThread)
+      throws IOException {
+    if (tls == null && !requireNonNull(resolved.getAddress()).isLoopbackAddress()) {
       throw new IOException("it is not a loopback address, and TLS is not configured");
     }
     return new Bootstrap()
@@ -169,11 +189,10 @@ public final class Sockets implements AutoCloseable {
             createInitializer(
                 OUTBOUND_USER_TIMEOUT_MILLIS,
                 channel -> {
-                  if (clientTls != null) {
+                  if (tls != null) {
                     channel
                         .pipeline()
-                        .addLast(
-                            clientTls.newHandler(channel.alloc(), address.host(), address.port()));
+                        .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
                   }
                 }))
         .connect(resolved);

@@ -1,5 +1,6 @@
 package dev.pawl.server.transport;
 
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
@@ -154,6 +155,12 @@ public final class Transport implements AutoCloseable {
     return Objects.requireNonNull(handler, "the transport has not started");
   }
 
+  @Nullable SignedEpoch findSignedEpoch() {
+    ClusterEpoch epoch = getHandler().findClusterEpoch();
+    String secret = config.clusterSecrets().getFirst();
+    return epoch == null ? null : Signatures.signEpoch(secret, getHandler().getClusterId(), epoch);
+  }
+
   PeerGreeting createGreeting() {
     return createGreeting(List.of());
   }
@@ -174,9 +181,19 @@ public final class Transport implements AutoCloseable {
       EventLoop ioThread,
       Consumer<Connection> onConnected,
       Consumer<String> onFailure) {
+    connect(address, List.of(), ioThread, onConnected, onFailure);
+  }
+
+  /** See {@link Sockets#connect} for {@code fingerprints}. */
+  void connect(
+      Address address,
+      List<String> fingerprints,
+      EventLoop ioThread,
+      Consumer<Connection> onConnected,
+      Consumer<String> onFailure) {
     var _ =
         sockets
-            .connect(address, ioThread)
+            .connect(address, fingerprints, ioThread)
             .addListener(
                 (Future<Channel> result) -> {
                   if (!result.isSuccess()) {
@@ -205,9 +222,10 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  void acceptClient(Authentication authentication, Connection connection) {
+  void acceptClient(
+      Authentication authentication, Connection connection, List<Incarnation> incarnations) {
     removeHandshake(connection);
-    ClientConnection client = new ClientConnection(this, connection, authentication);
+    ClientConnection client = new ClientConnection(this, connection, authentication, incarnations);
     connection.getReader().expectClientFrames(Limits.MAX_CLIENT_FRAME_BYTES, client::tryAdmitFrame);
     connection.completeHandshake(client);
     clients.add(client);

@@ -384,6 +384,22 @@ paths:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/accept-loss:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: acceptLoss
+      x-commands: [tenant accept-loss]
+      summary: Releases the tenant's streams that are held after a loss of data.
+      description: Forwarded messages then stay missing, or apply again if their inputs are sent again.
+      parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
+      responses:
+        "200":
+          description: The names of the released streams
+          content: { application/json: { schema: { type: object, required: [streams], properties: { streams: { type: array, items: { type: string } } } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/quotas:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }

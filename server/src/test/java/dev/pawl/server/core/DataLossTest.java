@@ -2,6 +2,7 @@ package dev.pawl.server.core;
 
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pawl.control.catalog.Catalog;
@@ -21,6 +22,7 @@ import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -31,7 +33,6 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -800,23 +801,58 @@ class DataLossTest {
     assertAllAbove(createObjects(), lostCounters);
   }
 
+  /** The second loss leaves no trace of the first, after which over one id per second was used. */
   @Test
-  @ExpectedFailure(value = "C6", message = "id after the second loss")
-  void idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused() {
+  void incarnationThatMayReuseIdsRefusesThoseOfItsSibling() {
     createCluster(3, 1);
     SimulatedDisk.Copy staleDisk = cluster.getDisk(3).copy();
     wipeAndStart(List.of(1, 2));
     runPrintedCommand(3);
-    List<Integer> lostIds =
-        IntStream.range(0, 100)
-            .mapToObj(index -> cluster.callCatalog(new CreateTenant("lost-" + index)).id())
-            .toList();
+    IntStream.range(0, 100).forEach(index -> cluster.callCatalog(new CreateTenant("t" + index)));
+    ChangeId changeId = cluster.beginChange();
+    cluster.events.runFor(1_000);
+    List<Incarnation> lostLineage = cluster.findProcess(1).node.getCatalog().getIncarnations();
+    SimulatedDisk.Copy siblingDisk = cluster.getDisk(1).copy();
 
     continueFromDisk(staleDisk);
 
     assertThat(cluster.callCatalog(new CreateTenant("later")).id())
-        .as("id after the second loss")
-        .isNotIn(lostIds);
+        .isLessThan(changeId.lastObjectId());
+    assertThat(cluster.findProcess(1).node.getCatalog().getIncarnations())
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(lostLineage);
+    assertFails(
+        ErrorCode.CHANGE_EXPIRED,
+        "remembered",
+        () -> cluster.attemptChange(new RemoveTenant("later"), changeId));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.kill(1);
+      if (startCount == 0) {
+        cluster.getDisk(1).restore(siblingDisk);
+      }
+      cluster.start(1);
+      assertThatIllegalStateException()
+          .isThrownBy(() -> cluster.events.runFor(10_000))
+          .withMessageContaining("now belong to other objects");
+    }
+  }
+
+  @Test
+  void nodeOfASiblingIncarnationRejoinsIfNoneOfItsIdsIsReused() {
+    createCluster(3, 1);
+    SimulatedDisk.Copy staleDisk = cluster.getDisk(3).copy();
+    wipeAndStart(List.of(1, 2));
+    runPrintedCommand(3);
+    deploy("lost");
+    SimulatedDisk.Copy siblingDisk = cluster.getDisk(1).copy();
+    cluster.events.runFor(2_000_000);
+    continueFromDisk(staleDisk);
+
+    cluster.kill(1);
+    cluster.getDisk(1).restore(siblingDisk);
+    cluster.start(1);
+
+    cluster.waitUntilHealthy();
   }
 
   @Test

@@ -86,6 +86,22 @@ class DelayedChangeTest {
   }
 
   @Test
+  void isolatedLeaderGivesNoFinalRefusalOfAnInvalidModule() {
+    int leaderId = cluster.getCatalogLeaderId();
+    ChangeId changeId = cluster.beginChange();
+    DeployModule invalid = new DeployModule("acme", "s", "m", new byte[] {0, 'a', 's', 'm'}, false);
+    cluster.isolate(List.of(leaderId));
+
+    assertFails(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "leader",
+        () -> cluster.await(cluster.submitChange(leaderId, Principal.OPERATOR, invalid, changeId)));
+
+    cluster.heal();
+    assertFails(ErrorCode.INVALID_MODULE, "", () -> cluster.callCatalog(invalid));
+  }
+
+  @Test
   void resetThatNeverArrivedLeavesALaterModuleAlone() {
     ChangeId abandonedId = cluster.beginChange();
     cluster.callCatalog(cluster.createDeploy("s", true));

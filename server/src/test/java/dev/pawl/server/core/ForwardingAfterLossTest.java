@@ -2,12 +2,18 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.CatalogRequest.AcceptLoss;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
-import dev.pawl.testing.ExpectedFailure;
+import dev.pawl.protocol.StreamDefinition;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A source sends its messages again after an accepted loss, into a pipeline of two streams. */
@@ -37,33 +43,120 @@ class ForwardingAfterLossTest {
         (func (export "on_message") (call $state_resize (i32.add (call $state_size) (i32.const 1)))))
       """;
 
-  @Test
-  @ExpectedFailure(value = "core/03", message = "callbacks of the forwarded message")
-  void resentMessageIsForwardedOnce() {
-    TestCluster cluster = TestCluster.createHealthy(7, 14);
-    TestStream counts = new TestStream(cluster, "acme", "counts", COUNTER_WAT);
-    TestStream inputs = new TestStream(cluster, "acme", "inputs", RELAY_WAT);
-    List<List<Integer>> replicaIds = cluster.callNode(1, new GetRouting()).replicaIdsByGroup();
-    List<Integer> lostIds = replicaIds.get(inputs.getPartition(SENDER_KEY));
-    String intactKey =
-        IntStream.range(10, 100)
-            .mapToObj(Integer::toString)
-            .filter(key -> Collections.disjoint(replicaIds.get(counts.getPartition(key)), lostIds))
-            .findFirst()
-            .orElseThrow();
-    assertThat(inputs.sendMessages(0, List.of(SENDER_KEY), intactKey)).isEqualTo(1);
-    cluster.events.runFor(3_000);
-    assertThat(counts.getState(intactKey)).hasSize(1);
+  private final TestCluster cluster = TestCluster.createHealthy(7, 14);
+  private final TestStream counts = new TestStream(cluster, "acme", "counts", COUNTER_WAT);
+  private final TestStream inputs = new TestStream(cluster, "acme", "inputs", RELAY_WAT);
+  private final TestStream unrelated = new TestStream(cluster, "acme", "unrelated", COUNTER_WAT);
+  private final List<List<Integer>> replicaIds =
+      cluster.callNode(1, new GetRouting()).replicaIdsByGroup();
+  private final List<Integer> senderIds = replicaIds.get(inputs.getPartition(SENDER_KEY));
 
+  /** Its partition shares no node with the sender's. */
+  private final String countKey =
+      IntStream.range(10, 100)
+          .mapToObj(Integer::toString)
+          .filter(key -> Collections.disjoint(replicaIds.get(counts.getPartition(key)), senderIds))
+          .findFirst()
+          .orElseThrow();
+
+  private final List<Integer> destinationIds = replicaIds.get(counts.getPartition(countKey));
+
+  @BeforeEach
+  void forwardOneMessage() {
+    assertThat(sendInput(0)).isEqualTo(1);
+    assertThat(counts.getState(countKey)).hasSize(1);
+  }
+
+  @Test
+  void resentMessageIsRefusedUntilTheLossIsAccepted() {
+    loseDisks(senderIds);
+
+    assertThat(sendInput(0)).isZero();
+    assertThat(counts.getState(countKey)).as("callbacks of the forwarded message").hasSize(1);
+    assertThat(listHeldStreams()).containsExactly("counts", "inputs");
+    assertThat(cluster.waitUntil(_ -> true).problems())
+        .anyMatch(problem -> problem.contains("pawl tenant accept-loss"));
+    assertThat(unrelated.sendMessages(0, List.of("key"), "")).isEqualTo(1);
+
+    assertThat(cluster.callCatalog(new AcceptLoss("acme")).names())
+        .containsExactly("counts", "inputs");
+    assertThat(sendInput(0)).isEqualTo(1);
+    assertThat(counts.getState(countKey)).hasSize(2);
+    cluster.waitUntilHealthy();
+  }
+
+  @Test
+  void pipelineIsHeldIfItsDestinationHasLostEveryMessage() {
+    loseDisks(destinationIds);
+
+    assertThat(listHeldStreams()).containsExactly("counts", "inputs");
+  }
+
+  @Test
+  void pipelineContinuesIfTheSurvivorHasEveryMessage() {
+    loseDisks(senderIds.subList(0, 2));
+
+    assertThat(listHeldStreams()).isEmpty();
+    assertThat(sendInput(1)).isEqualTo(1);
+    assertThat(counts.getState(countKey)).hasSize(2);
+  }
+
+  @Test
+  void holdSurvivesADeployAndARestartOfAllNodes() {
+    loseDisks(senderIds);
+    byte[] wasm = TestCluster.compile(RELAY_WAT.replace("(i32.const 8)", "(i32.const 16)"));
+    cluster.callCatalog(new DeployModule("acme", "inputs", "m", wasm, false));
+
+    IntStream.rangeClosed(1, 7).forEach(cluster::kill);
+    IntStream.rangeClosed(1, 7).forEach(cluster::start);
+    cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
+
+    assertThat(listHeldStreams()).containsExactly("counts", "inputs");
+  }
+
+  /** The only trace of the lost message is in a partition that has no majority. */
+  @Test
+  void repairedPartitionForwardsNothingUntilEveryPartitionHasAnswered() {
+    senderIds.forEach(cluster::wipe);
+    senderIds.forEach(cluster::start);
+    cluster.events.runFor(15_000);
+    List<Integer> downIds = destinationIds.subList(0, 2);
+    downIds.forEach(cluster::kill);
+    cluster.events.runFor(5_000);
+    cluster.callNode(senderIds.getFirst(), new ProceedWithout(senderIds, true));
+    cluster.events.runFor(20_000);
+
+    assertThat(sendInput(0)).isEqualTo(1);
+    TestCluster.assertFails(
+        ErrorCode.CHANGE_EXPIRED,
+        "has not finished",
+        () -> cluster.callCatalog(new AcceptLoss("acme")));
+    downIds.forEach(cluster::start);
+    cluster.events.runFor(30_000);
+
+    assertThat(listHeldStreams()).containsExactly("counts", "inputs");
+    assertThat(counts.getState(countKey)).hasSize(1);
+  }
+
+  private int sendInput(long sequence) {
+    int acknowledgedCount = inputs.sendMessages(sequence, List.of(SENDER_KEY), countKey);
+    cluster.events.runFor(3_000);
+    return acknowledgedCount;
+  }
+
+  private void loseDisks(List<Integer> lostIds) {
     lostIds.forEach(cluster::wipe);
     lostIds.forEach(cluster::start);
     cluster.events.runFor(15_000);
     cluster.callNode(1, new ProceedWithout(lostIds, true));
-    cluster.waitUntilHealthy();
+    cluster.waitUntil(ClusterStatus::isEveryReplicaVoting);
     cluster.events.runFor(3_000);
-    assertThat(inputs.sendMessages(0, List.of(SENDER_KEY), intactKey)).isEqualTo(1);
-    cluster.events.runFor(3_000);
+  }
 
-    assertThat(counts.getState(intactKey)).as("callbacks of the forwarded message").hasSize(1);
+  private List<String> listHeldStreams() {
+    return cluster.callCatalog(new ListStreams(null)).streams().stream()
+        .filter(StreamDefinition::isHeldAfterLoss)
+        .map(StreamDefinition::name)
+        .toList();
   }
 }

@@ -11,6 +11,7 @@ import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -59,6 +60,19 @@ class ClientConnectionTest {
     session.send(REQUEST);
 
     assertThat(readFrame()).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void closesAtTheFirstRequestInANewIncarnation() throws Exception {
+    openSession();
+    node.clientFrames.clear();
+    node.incarnations = List.of(new Incarnation(11, 0, 100, 1_000));
+
+    writeFrame(REQUEST);
+
+    assertClosed();
+    assertThat(node.clientFrames).isEmpty();
+    assertThat(reconnectWithEpoch(null).incarnations()).isEqualTo(node.incarnations);
   }
 
   @Test

@@ -9,12 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.ClusterDirectory.NewNode;
 import dev.pawl.server.config.TlsFiles;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.transport.TestNode.PeerFrame;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerLinkTest {
@@ -293,22 +294,33 @@ class PeerLinkTest {
     assertThat(takeNext(obsolete.presentedEpochs).version()).isEqualTo(5);
   }
 
-  @Test
-  @ExpectedFailure(value = "operator2/04", message = "the presented epoch")
-  void nodeOfAReplacedAuthorityReceivesEpoch() throws Exception {
-    new RetainedEpochs(directory, List.of(SECRET))
-        .storeEpoch(0, new ClusterEpoch(5, List.of(1)), List.of());
-    TestNode sender =
-        startNode(1, "rotated secret", generateTlsFiles("new", "127.0.0.1"), LOOP_COUNT);
-    sender.transport.retainEpoch(new RetainedEpochs(directory, List.of("rotated secret")));
-    TestNode obsolete = startNode(2, SECRET, generateTlsFiles("old", "127.0.0.1"), LOOP_COUNT);
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void nodeOfAReplacedAuthorityReceivesEpochOnlyWithAPinnedCertificate(
+      boolean isPinned, boolean isSecretRotated) throws Exception {
+    ClusterEpoch epoch = new ClusterEpoch(5, List.of(1));
+    new RetainedEpochs(directory, List.of(SECRET)).storeEpoch(0, epoch, List.of());
+    String secret = isSecretRotated ? "rotated secret" : SECRET;
+    TlsFiles newFiles = generateTlsFiles("new", "127.0.0.1");
+    TlsFiles oldFiles = generateTlsFiles("old", "127.0.0.1");
+    TestNode sender = startNode(1, secret, newFiles, LOOP_COUNT);
+    sender.transport.retainEpoch(new RetainedEpochs(directory, List.of(secret)));
+    sender.fingerprints =
+        List.of(CertificateValidity.read(isPinned ? oldFiles : newFiles).fingerprint());
+    TestNode obsolete = startNode(2, SECRET, oldFiles, LOOP_COUNT);
 
-    sendFrame(sender, obsolete);
-    takeNext(sender.disconnectedNodeIds);
+    // Each refusal presents the epoch under one secret.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      sendFrame(sender, obsolete);
+      takeNext(sender.disconnectedNodeIds);
+    }
 
-    assertThat(obsolete.presentedEpochs.poll(1, TimeUnit.SECONDS))
-        .as("the presented epoch")
-        .isNotNull();
+    if (isPinned) {
+      assertThat(takeNext(obsolete.presentedEpochs)).isNotNull();
+    } else {
+      assertThat(obsolete.presentedEpochs.poll(1, TimeUnit.SECONDS)).isNull();
+    }
+    assertThat(obsolete.peerFrames).isEmpty();
   }
 
   private TestNode startNodeWithRotatedSecret() throws IOException {

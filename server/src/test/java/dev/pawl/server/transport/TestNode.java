@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -41,6 +42,8 @@ final class TestNode implements FrameHandler, AutoCloseable {
   final Address address;
   final Transport transport;
   volatile long clusterId;
+  volatile List<Incarnation> incarnations = List.of();
+  volatile List<String> fingerprints = List.of();
   volatile boolean isTokenRevoked;
 
   /** Runs the tasks of every loop; a test replaces it to stall them. */
@@ -71,6 +74,16 @@ final class TestNode implements FrameHandler, AutoCloseable {
     T next = queue.poll(30, SECONDS);
     assertThat(next).as("the next event").isNotNull();
     return next;
+  }
+
+  @Override
+  public List<Incarnation> getIncarnations() {
+    return incarnations;
+  }
+
+  @Override
+  public List<String> getCertificateFingerprints(int nodeId) {
+    return fingerprints;
   }
 
   @Override

@@ -62,8 +62,12 @@ final class DataLossRun {
     operator.disableAddressProbes();
     workload.start();
     waitForAcknowledgement();
-    waitUntilSettled();
+    DataLossPipeline pipeline = null;
     for (int remaining = environment.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
+      if (pipeline == null) {
+        pipeline = new DataLossPipeline(environment, cluster, waiter, "pipeline-" + remaining);
+      }
+      waitUntilSettled();
       List<Integer> settledIds = operator.getMemberIds();
       if (environment.drawBoolean(0.5)) {
         environment.scheduleWithin(FAULT_MILLIS / 2, operator::changeMembership);
@@ -71,6 +75,7 @@ final class DataLossRun {
       environment.scheduleWithin(FAULT_MILLIS / 2, () -> loseDisks(settledIds));
       faults.injectFor(FAULT_MILLIS);
       recover();
+      pipeline = pipeline.audit() ? pipeline : null;
     }
     int probeCount = workload.getProbes().size();
     waiter.waitUntil(() -> workload.getProbes().size() > probeCount, () -> "no stream is created");

@@ -70,7 +70,10 @@ public enum Invariant {
   ANSWERS_ARE_TRUE,
   /** A group gives up acknowledged data only after an operator has accepted that. */
   LOSS_NEEDS_OVERRIDE,
-  /** After an accepted loss, no id, generation or cursor gets another meaning. */
+  /**
+   * After an accepted loss, no id, generation or cursor gets another meaning, and P6 holds for
+   * every pipeline that is not held.
+   */
   NOTHING_REUSED_AFTER_LOSS,
   /** No node throws, and no client gets an error that its request cannot cause. */
   NO_UNEXPECTED_ERROR,

@@ -1,0 +1,189 @@
+package dev.pawl.control.service;
+
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.Row.LossesRow;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.PartitionLoss;
+import dev.pawl.protocol.PartitionLoss.Stage;
+import dev.pawl.protocol.PartitionRequest.CheckLosses;
+import dev.pawl.protocol.PartitionRequest.LossReport;
+import dev.pawl.protocol.PartitionRequest.Pipeline;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the pipelines that a partition's loss of data has left inconsistent, during one term of the
+ * catalog's leader. Each round asks every partition, and commits one step:
+ *
+ * <ol>
+ *   <li>The positions that a partition has skipped in a new history epoch.
+ *   <li>A hold of all streams that are connected to a trace of those positions.
+ *   <li>Once a round finds nothing more, and so every hold is in force, that the loss is checked.
+ * </ol>
+ */
+final class LossChecker {
+  private static final Logger LOG = LoggerFactory.getLogger(LossChecker.class);
+  private static final long INTERVAL_MILLIS = 250;
+
+  private final CatalogWriter writer;
+  private final PartitionPoller poller;
+  private boolean isRequested;
+  private boolean isRoundRunning;
+
+  LossChecker(CatalogWriter writer, Timers timers, PartitionPoller poller) {
+    this.writer = writer;
+    this.poller = poller;
+    startRoundIfDue();
+    timers.repeatWhile(INTERVAL_MILLIS, writer::isOpen, this::startRoundIfDue);
+  }
+
+  /** A partition's leader has reported a history epoch that its catalog lacks. */
+  void requestRound() {
+    isRequested = true;
+    startRoundIfDue();
+  }
+
+  private void startRoundIfDue() {
+    Catalog catalog = writer.getCatalog();
+    List<PartitionLoss> losses = catalog.getLosses();
+    if (isRoundRunning || !catalog.isEnabled(ClusterFeature.INCARNATIONS)) {
+      return;
+    } else if (losses.isEmpty()
+        && catalog.getAssignments().stream().skip(1).allMatch(Assignment::isNew)) {
+      recordBaseline(Map.of());
+    } else if (isRequested
+        || losses.isEmpty()
+        || !losses.stream().allMatch(PartitionLoss::isChecked)) {
+      isRequested = false;
+      isRoundRunning = true;
+      Round round = new Round();
+      writer.afterCommit(
+          () ->
+              poller.poll(
+                  new CheckLosses(catalog.getRevision()),
+                  RevisionBarrier.HEDGE_INTERVAL_MILLIS,
+                  RevisionBarrier.TIMEOUT_MILLIS,
+                  round::onReport,
+                  silentPartitions -> finishRound(round, silentPartitions.isEmpty())));
+    }
+  }
+
+  private void finishRound(Round round, boolean isComplete) {
+    isRoundRunning = false;
+    List<PartitionLoss> losses = writer.getCatalog().getLosses();
+    if (losses.isEmpty()) {
+      recordBaseline(round.lossesByPartition);
+      return;
+    }
+    long version = writer.getCatalog().getVersion();
+    boolean hasNewHolds = holdStreams(round.findConnectedStreamIds());
+    List<PartitionLoss> next = new ArrayList<>();
+    for (PartitionLoss known : losses) {
+      PartitionLoss reported = round.lossesByPartition.getOrDefault(next.size() + 1, known);
+      if (reported.historyEpoch() != known.historyEpoch()) {
+        List<PartitionLoss.Range> earlier = known.isChecked() ? List.of() : known.lostPositions();
+        next.add(
+            new PartitionLoss(
+                reported.historyEpoch(),
+                Stream.concat(earlier.stream(), reported.lostPositions().stream()).toList(),
+                Stage.UNCHECKED));
+      } else if (known.isChecked() || hasNewHolds) {
+        next.add(known);
+      } else {
+        Stage stage = isComplete ? Stage.CHECKED : Stage.PARTLY_CHECKED;
+        next.add(new PartitionLoss(known.historyEpoch(), known.lostPositions(), stage));
+      }
+    }
+    if (!next.equals(losses)) {
+      writer.update(transaction -> transaction.put(new LossesRow(next)));
+    }
+    if (writer.getCatalog().getVersion() != version) {
+      startRoundIfDue();
+    }
+  }
+
+  /** The pipelines have continued since the losses before cluster version 4, so none is held. */
+  private void recordBaseline(Map<Integer, PartitionLoss> reportedByPartition) {
+    int partitionCount = writer.getCatalog().getPartitioner().partitionCount();
+    List<PartitionLoss> losses =
+        new ArrayList<>(Collections.nCopies(partitionCount, PartitionLoss.createChecked(0)));
+    reportedByPartition.forEach(
+        (partition, loss) ->
+            losses.set(partition - 1, PartitionLoss.createChecked(loss.historyEpoch())));
+    writer.update(transaction -> transaction.put(new LossesRow(losses)));
+  }
+
+  /** Returns whether one of the streams was not held yet. */
+  private boolean holdStreams(Set<Integer> streamIds) {
+    boolean hasNewHolds = false;
+    Transaction transaction = new Transaction(writer.getCatalog());
+    for (int streamId : streamIds) {
+      StreamRow stream = transaction.getCatalog().findStreamRow(streamId);
+      if (stream != null && !stream.definition().isHeldAfterLoss()) {
+        LOG.warn(
+            "Holding stream {}/{}, because a loss of data has left its pipeline inconsistent",
+            stream.definition().tenant(),
+            stream.definition().name());
+        transaction.put(new StreamRow(stream.definition().withHoldAfterLoss(true)));
+        hasNewHolds = true;
+      }
+      if (transaction.getSizeBytes() > Transaction.MAX_BYTES / 2) {
+        writer.propose(transaction);
+        transaction = new Transaction(writer.getCatalog());
+      }
+    }
+    writer.propose(transaction);
+    return hasNewHolds;
+  }
+
+  /** The sum of the partitions' reports. */
+  private static final class Round {
+    final Map<Integer, PartitionLoss> lossesByPartition = new HashMap<>();
+    private final Map<Integer, Set<Integer>> neighborIdsByStreamId = new HashMap<>();
+    private final Set<Integer> brokenStreamIds = new TreeSet<>();
+
+    void onReport(int partition, LossReport report) {
+      lossesByPartition.put(
+          partition,
+          new PartitionLoss(report.historyEpoch(), report.lostPositions(), Stage.UNCHECKED));
+      for (Pipeline pipeline : report.pipelines()) {
+        getNeighborIds(pipeline.sendingStreamId()).add(pipeline.destinationStreamId());
+        getNeighborIds(pipeline.destinationStreamId()).add(pipeline.sendingStreamId());
+      }
+      report.brokenPipelines().forEach(it -> brokenStreamIds.add(it.sendingStreamId()));
+    }
+
+    /** Returns the streams that forwarding connects to a broken pipeline, in either direction. */
+    Set<Integer> findConnectedStreamIds() {
+      Set<Integer> connectedIds = new TreeSet<>(brokenStreamIds);
+      for (Deque<Integer> unvisited = new ArrayDeque<>(connectedIds); !unvisited.isEmpty(); ) {
+        for (int neighborId : getNeighborIds(unvisited.remove())) {
+          if (connectedIds.add(neighborId)) {
+            unvisited.add(neighborId);
+          }
+        }
+      }
+      return connectedIds;
+    }
+
+    private Set<Integer> getNeighborIds(int streamId) {
+      return neighborIdsByStreamId.computeIfAbsent(streamId, _ -> new HashSet<>());
+    }
+  }
+}
