@@ -19,12 +19,14 @@ import java.util.stream.IntStream;
 final class Tenants {
   static final String STREAM = "telemetry";
 
-  private static final int CATALOG_CONCURRENCY = 256;
+  /** Of all clients together. The catalog refuses further calls of one caller. */
+  private static final int CATALOG_CONCURRENCY = 128;
 
   private final Admin admin;
   private final Workload workload;
   private final List<Integer> ownedTenants;
   private final int[] streamIds;
+  private final int concurrency;
   private final String prefix = "bench-%08x".formatted(ThreadLocalRandom.current().nextInt());
   private final Set<String> createdNames = ConcurrentHashMap.newKeySet();
   private boolean hasSubscription;
@@ -32,6 +34,7 @@ final class Tenants {
   Tenants(Admin admin, Workload workload, int clientIndex, int clientCount) {
     this.admin = admin;
     this.workload = workload;
+    concurrency = Math.ceilDiv(CATALOG_CONCURRENCY, clientCount);
     streamIds = new int[workload.getTenantCount()];
     ownedTenants =
         IntStream.iterate(
@@ -45,7 +48,7 @@ final class Tenants {
     admin.createSubscription(
         PartitionRequest.ALL_STREAMS, getSubscriptionName(), /* replacesDefault= */ false);
     hasSubscription = true;
-    Concurrently.forEach(ownedTenants, CATALOG_CONCURRENCY, this::deployTenant);
+    Concurrently.forEach(ownedTenants, concurrency, this::deployTenant);
   }
 
   private void deployTenant(int tenant) {
@@ -90,7 +93,7 @@ final class Tenants {
       admin.deleteSubscription(
           PartitionRequest.ALL_STREAMS, getSubscriptionName(), /* discardsUnread= */ true);
     }
-    Concurrently.forEach(List.copyOf(createdNames), CATALOG_CONCURRENCY, this::removeTenant);
+    Concurrently.forEach(List.copyOf(createdNames), concurrency, this::removeTenant);
   }
 
   List<Integer> getOwnedTenants() {
