@@ -134,6 +134,8 @@ public final class Engine implements StateMachine.Factory {
       partitions.get(evictionIndex).evict();
     }
     loop.metrics().getInstanceMemoryBytes().set(loop.budget().getUsedBytes());
+    loop.metrics().getExecutionBytes().set(loop.executions().getSizeBytes());
+    loop.metrics().getUnflushedBytes().set(loop.queueBudget().getHeldBytes());
     loop.metrics().getQueuedBytes().set(loop.scheduler().getQueuedBytes());
   }
 

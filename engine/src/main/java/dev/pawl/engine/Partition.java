@@ -176,7 +176,7 @@ final class Partition implements StateMachine {
 
   void startTurn(long epochMillis) {
     backupCut.closeIfExpired();
-    chargeTables(state.getTableBytes());
+    chargeTables(state.getTableBytes() + (leader == null ? 0 : leader.getGuestLogBytes()));
     if (leader != null) {
       leader.prepareQueuedWork();
     } else {

@@ -291,8 +291,9 @@ class MemoryBoundsTest {
   @Test
   void theTablesOfStreamsAreChargedUntilTheReplicaCloses() {
     PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    long initialBytes = memory.getInstanceBytes();
     fillStreamTables(fixture);
-    assertThat((1 << 30) - memory.getInstanceBytes()).isBetween(100 * 1_500L, 100 * 2_500L);
+    assertThat(initialBytes - memory.getInstanceBytes()).isBetween(100 * 1_500L, 100 * 2_500L);
 
     fixture.partition.close();
     assertThat(memory.getInstanceBytes()).isEqualTo(1 << 30);

@@ -94,7 +94,7 @@ final class Leader {
   }
 
   boolean hasCapacity() {
-    return uncommitted.hasRoom()
+    return uncommitted.hasRoom(host.cachedBytes - host.config.entryCacheBytes())
         && host.walSyncer.getUnsyncedBytes() < MAX_UNSYNCED_WINDOWS * host.config.windowBytes()
         && !handover.isInProgress()
         && hasSpace();

@@ -297,6 +297,11 @@ public final class ReplicaHost {
     return context.peers.hasSentFrameWithin(nodeId, durationMillis);
   }
 
+  /** Returns the size of the entries in memory, with those that are not committed yet. */
+  public long getCachedBytes() {
+    return context.cachedBytes;
+  }
+
   public boolean isLeader(int groupId) {
     return getGroup(groupId).getLeader() != null;
   }

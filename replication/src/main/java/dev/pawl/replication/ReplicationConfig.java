@@ -23,6 +23,9 @@ public record ReplicationConfig(
     long catchUpBytesPerSecond,
     long maxClockSkewMillis) {
 
+  /** Uncommitted entries may exceed {@code entryCacheBytes} by this many windows. */
+  public static final int MAX_EXCESS_WINDOWS = 4;
+
   public static final ReplicationConfig DEFAULT =
       new ReplicationConfig(200, 1_000, 30_000, 256 << 20, 4 << 20, 32 << 20, 128 << 20, 5_000);
 

@@ -41,8 +41,14 @@ final class UncommittedEntries {
     return entries.isEmpty() ? 0 : nowNanos - entries.element().appendNanos();
   }
 
-  boolean hasRoom() {
-    return sizeBytes < windowBytes;
+  /**
+   * @param excessCacheBytes how far the entries of all groups exceed the host's cache, which cannot
+   *     evict uncommitted ones. While many groups stall, each gets only a part of its window.
+   */
+  boolean hasRoom(long excessCacheBytes) {
+    return excessCacheBytes < (long) ReplicationConfig.MAX_EXCESS_WINDOWS * windowBytes
+        ? sizeBytes < windowBytes
+        : sizeBytes <= windowBytes / 32;
   }
 
   /**

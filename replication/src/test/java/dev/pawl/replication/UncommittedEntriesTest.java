@@ -31,8 +31,9 @@ class UncommittedEntriesTest {
   void congestionPrecedesAFullWindow() {
     entries.add(1, 700, 0);
     assertThat(entries.isCongested(0)).isTrue();
-    assertThat(entries.hasRoom()).isTrue();
+    assertThat(entries.hasRoom(0)).isTrue();
+    assertThat(entries.hasRoom(Long.MAX_VALUE)).as("beside other stalled groups").isFalse();
     entries.add(2, 100, 0);
-    assertThat(entries.hasRoom()).isFalse();
+    assertThat(entries.hasRoom(0)).isFalse();
   }
 }

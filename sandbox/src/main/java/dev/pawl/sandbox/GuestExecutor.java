@@ -36,6 +36,11 @@ public interface GuestExecutor {
   /** Returns the fuel that the last callback has consumed in all its slices so far. */
   long getFuelUsed();
 
+  /** Returns the heap that the linear memory takes. */
+  default long getMemoryBytes() {
+    return 0;
+  }
+
   /** Runs a callback in one slice, and returns {@link #getTrap}. */
   default @Nullable Trap run(
       GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {

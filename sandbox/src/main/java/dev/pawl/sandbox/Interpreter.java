@@ -96,6 +96,11 @@ final class Interpreter implements GuestExecutor {
     return fuelUsed;
   }
 
+  @Override
+  public long getMemoryBytes() {
+    return machine.memory.getBytes().length;
+  }
+
   /** Returns {@code module} with the current memory and globals as its initial state. */
   CompiledModule captureInitialState(CompiledModule module) {
     return module.withInitialState(

@@ -12,6 +12,11 @@ import dev.pawl.protocol.Pool;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.config.Resources;
+import dev.pawl.server.core.HeapUsage;
+import dev.pawl.server.core.HeapUsage.Part;
+import dev.pawl.server.heap.Account;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.LongSupplier;
 
 /**
@@ -42,15 +47,24 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
 
   private static final int MAX_CATALOG_CALLS = 256;
 
-  /** A connection's TLS buffers, and one read from its socket. */
-  private static final long CONNECTION_BYTES = 128 << 10;
+  /** Holds the largest request at each of its stages, and the pools' guarantees. */
+  private static final long MIN_CLIENT_BYTES = 96 * MIB;
 
-  /** An event stream's positions, requests and socket buffers, while it holds no output. */
-  private static final long HTTP_STREAM_BYTES = 64 << 10;
+  /** The heap for which a node permits one client connection, and one event stream. */
+  private static final long HEAP_BYTES_PER_CONNECTION = 512 << 10;
+
+  /** A connection's channel, queues and TLS session. Its socket buffers are off the heap. */
+  private static final long CONNECTION_BYTES = 32 << 10;
+
+  /** The same, a thread's stack, and a head of ordinary size. */
+  private static final long HTTP_CONNECTION_BYTES = 28 << 10;
+
+  /** An event stream's cursors and first pages, while it holds no output. */
+  private static final long HTTP_STREAM_BYTES = 32 << 10;
 
   private static final int MAX_HTTP_STREAMS = 8192;
 
-  static HeapPlan of(Resources resources) {
+  public static HeapPlan of(Resources resources) {
     return new HeapPlan(
         Resources.getHeapBytes(resources.memoryBytes()),
         resources.loopCount(),
@@ -59,29 +73,105 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
 
   public Pools createPools(OpenFiles files) {
     long maxRequestCount = files.getMaxHttpRequestCount();
+    long connectionCount = heapBytes / HEAP_BYTES_PER_CONNECTION;
     long streamCount =
-        Math.clamp(
-            heapBytes / 8 / HTTP_STREAM_BYTES,
-            1,
-            Math.min(MAX_HTTP_STREAMS, maxRequestCount * 2 / 3));
+        Math.clamp(connectionCount, 1, Math.min(MAX_HTTP_STREAMS, maxRequestCount * 2 / 3));
+    // A tenant with its share of streams has requests left for sends and commits.
+    long requestCount =
+        Math.min(Math.max(streamCount * 3 / 2, Pools.MIN_HTTP_REQUESTS), maxRequestCount);
+    Pool clients = new Pool("client_bytes", getClientBytes());
     return new Pools(
-        new Pool(
+        createCountPool(
+            clients,
             "connections",
-            Math.min(Math.max(heapBytes / 4 / CONNECTION_BYTES, 1024), files.getMaxClientCount())),
-        new Pool("frame_bytes", getClientPoolBytes()),
-        new Pool("call_bytes", getClientPoolBytes()),
+            Math.min(Math.max(connectionCount, 1024), files.getMaxClientCount()),
+            CONNECTION_BYTES),
+        createBytePool(clients, "frame_bytes", getClientPoolBytes()),
+        createBytePool(clients, "call_bytes", getClientPoolBytes()),
         new Pool("catalog_calls", MAX_CATALOG_CALLS),
-        new Pool("reply_bytes", getClientPoolBytes()),
+        createBytePool(clients, "reply_bytes", getClientPoolBytes()),
         new Pool("module_bytes", getModuleBytes()),
-        // A tenant with its share of streams has requests left for sends and commits.
         new Pool(
-            "http_requests",
-            Math.min(Math.max(streamCount * 3 / 2, Pools.MIN_HTTP_REQUESTS), maxRequestCount)),
-        new Pool("http_body_bytes", getHttpBodyBytes()),
-        new Pool("http_streams", streamCount),
-        new Pool("http_output_bytes", getHttpOutputBytes()),
-        new Pool("http_head_bytes", getHttpHeadBytes()),
-        new Pool("http_response_bytes", getHttpResponseBytes()));
+            "http_connections",
+            requestCount + Math.min(Pools.SPARE_HTTP_CONNECTIONS, requestCount / 3)),
+        new Pool("http_requests", requestCount),
+        createBytePool(clients, "http_body_bytes", getHttpBodyBytes()),
+        createCountPool(clients, "http_streams", streamCount, HTTP_STREAM_BYTES),
+        createBytePool(clients, "http_output_bytes", getHttpOutputBytes()),
+        createBytePool(clients, "http_head_bytes", getHttpHeadBytes()),
+        createBytePool(clients, "http_response_bytes", getHttpResponseBytes()));
+  }
+
+  /** The guarantee keeps small requests flowing while tenants fill the other pools. */
+  private static Pool createBytePool(Pool parent, String name, long capacityBytes) {
+    return parent.createChild(name, capacityBytes, 1, capacityBytes / 8);
+  }
+
+  private static Pool createCountPool(Pool parent, String name, long capacity, long unitBytes) {
+    return parent.createChild(name, capacity, unitBytes, capacity / 8);
+  }
+
+  /** Returns the tree of all budgets. Its root's capacity is their sum. */
+  public Account createAccounts(Pools pools, HeapUsage usage) {
+    Pool httpConnections = pools.httpConnections();
+    long residentBytes = getResidentBytes();
+    return Account.createSum(
+        "heap",
+        Account.createParent(
+            "clients",
+            getClientBytes(),
+            pools.listClientPools().stream().map(Account::createLeaf).toList()),
+        createWorkAccount(usage),
+        Account.createParent(
+            "resident",
+            residentBytes,
+            List.of(
+                createLeaf(usage, Part.INSTANCES, residentBytes),
+                createLeaf(usage, Part.MODULES, getModuleBytes() * 5 / 4),
+                createLeaf(usage, Part.TABLES, residentBytes),
+                createLeaf(usage, Part.INDEXES, residentBytes),
+                Account.createLeaf(
+                    httpConnections.getName(),
+                    httpConnections.getCapacity() * HTTP_CONNECTION_BYTES,
+                    () -> getHttpConnectionBytes(pools)))));
+  }
+
+  private Account createWorkAccount(HeapUsage usage) {
+    int partitionLoopCount = loopCount - 1;
+    long loopInstanceBytes = getLoopInstanceBytes();
+    return Account.createSum(
+        "work",
+        createLeaf(
+            usage,
+            Part.EXECUTIONS,
+            partitionLoopCount * LoopServices.getMaxExecutionBytes(loopInstanceBytes)
+                + getPermitCount() * PERMIT_BYTES),
+        createLeaf(
+            usage,
+            Part.QUEUED_WORK,
+            partitionLoopCount
+                * (LoopServices.getMaxQueuedBytes(loopInstanceBytes)
+                    + Pools.MAX_FORWARDED_BYTES_PER_LOOP)),
+        createLeaf(
+            usage,
+            Part.UNFLUSHED_ROWS,
+            getLoopQueueBytes() * QueueBudget.FULL_FACTOR * partitionLoopCount),
+        createLeaf(usage, Part.LOG_ENTRIES, loopCount * getEntryCacheBytes()),
+        createLeaf(usage, Part.REBUILDS, getRebuildBytes()));
+  }
+
+  private static Account createLeaf(HeapUsage usage, Part part, long capacityBytes) {
+    return Account.createLeaf(
+        part.name().toLowerCase(Locale.ROOT), capacityBytes, () -> usage.getUsedBytes(part));
+  }
+
+  private static long getHttpConnectionBytes(Pools pools) {
+    return pools.httpConnections().getUsedAmount() * HTTP_CONNECTION_BYTES;
+  }
+
+  /** Returns what the pools of {@link Pools#listClientPools} may take together. */
+  long getClientBytes() {
+    return Math.max(heapBytes / 8 + Math.min(heapBytes / 56, 32 * MIB), MIN_CLIENT_BYTES);
   }
 
   /** Returns the size of each of the pools for clients' frames, calls and replies. */
@@ -118,7 +208,7 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
   }
 
   /** {@code externalBytes} supplies the size of the loaded modules and of the store's indexes. */
-  public EngineConfig createEngineConfig(LongSupplier externalBytes) {
+  public EngineConfig createEngineConfig(Pools pools, LongSupplier externalBytes) {
     NodeMemory.Capacities capacities =
         new NodeMemory.Capacities(
             getResidentBytes(),
@@ -131,7 +221,8 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
         getLoopInstanceBytes(),
         getLoopQueueBytes(),
         loopCount - 1,
-        new NodeMemory(capacities, externalBytes));
+        new NodeMemory(
+            capacities, () -> externalBytes.getAsLong() + getHttpConnectionBytes(pools)));
   }
 
   /** Returns the limit on cached instances while no other data is resident. */
@@ -166,19 +257,7 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
   }
 
   private long getWorkBytes() {
-    long loopBytes =
-        LoopServices.getMaxWorkBytes(getLoopInstanceBytes())
-            + QueueBudget.FULL_FACTOR * getLoopQueueBytes()
-            + Pools.MAX_FORWARDED_BYTES_PER_LOOP;
-    return 3 * getClientPoolBytes()
-        + getHttpHeadBytes()
-        + getHttpBodyBytes()
-        + getHttpResponseBytes()
-        + getHttpOutputBytes()
-        + loopCount * getEntryCacheBytes()
-        + (loopCount - 1) * loopBytes
-        + getRebuildBytes()
-        + getPermitCount() * PERMIT_BYTES;
+    return getClientBytes() + createWorkAccount(_ -> 0).capacityBytes();
   }
 
   private long getMarkBytes() {

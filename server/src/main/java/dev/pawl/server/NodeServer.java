@@ -304,7 +304,8 @@ public final class NodeServer implements AutoCloseable {
 
     @Override
     public EngineConfig createEngineConfig(long loopInstanceBytes, LongSupplier moduleBytes) {
-      return heapPlan.createEngineConfig(() -> moduleBytes.getAsLong() + storage.getIndexBytes());
+      return heapPlan.createEngineConfig(
+          pools, () -> moduleBytes.getAsLong() + storage.getIndexBytes());
     }
 
     @Override

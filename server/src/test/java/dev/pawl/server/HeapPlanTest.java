@@ -57,23 +57,37 @@ class HeapPlanTest {
     assertThat(new HeapPlan(682 * MIB, 4, 85 * MIB).isOvercommitted()).isTrue();
   }
 
+  /** Has ever more tenants take from every pool until all refuse, and returns the bytes. */
+  private static long fillClientPools(Pools pools) {
+    int tenantId = 0;
+    for (Pool pool : pools.listClientPools()) {
+      for (long amount = pool.getCapacity(); amount > 0; amount /= 2) {
+        while (pool.tryAcquire(tenantId, amount)) {
+          tenantId++;
+        }
+      }
+    }
+    return pools.listClientPools().stream()
+        .mapToLong(pool -> pool.getUsedAmount() * pool.getUnitBytes())
+        .sum();
+  }
+
   /** Adds up the capacities that a node's components get from {@code plan}. */
   private static long sumBudgets(HeapPlan plan) {
     Pools pools = plan.createPools(OpenFiles.readLimit());
-    EngineConfig engine = plan.createEngineConfig(pools.modules()::getCapacity);
+    EngineConfig engine = plan.createEngineConfig(pools, pools.modules()::getCapacity);
     NodeMemory memory = engine.memory();
     memory.addReplicas(1);
     long tableBytes = memory.getMarkBytesPerReplica() + memory.getOutboxBytes();
     memory.addTableBytes(tableBytes);
     assertThat(memory.getInstanceBytes()).isPositive();
     long loopBytes =
-        LoopServices.getMaxWorkBytes(engine.memoryBudgetBytes())
+        LoopServices.getMaxExecutionBytes(engine.memoryBudgetBytes())
+            + LoopServices.getMaxQueuedBytes(engine.memoryBudgetBytes())
             + QueueBudget.FULL_FACTOR * engine.queueBudgetBytes()
             + Pools.MAX_FORWARDED_BYTES_PER_LOOP;
-    return pools.toList().stream()
-            .filter(pool -> pool.getName().endsWith("_bytes"))
-            .mapToLong(Pool::getCapacity)
-            .sum()
+    return fillClientPools(pools)
+        + pools.modules().getCapacity()
         + tableBytes
         + memory.getInstanceBytes()
         + memory.getRebuildPool().getCapacity()

@@ -7,6 +7,7 @@ import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.PermitQueue;
 import dev.pawl.protocol.Limits;
+import dev.pawl.sandbox.GuestExecutor;
 import dev.pawl.sandbox.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ import java.util.List;
 public final class ExecutionPool {
   /** A guest's memory and stack, its message, and the outputs that need no permit. */
   static final long MAX_EXECUTION_BYTES = 24 << 20;
+
+  private static final long MAX_SUSPENDED_BYTES =
+      Limits.MAX_PAYLOAD_BYTES + 2L * Limits.MAX_OUTPUT_BYTES_PER_CALLBACK;
 
   /** A partition that cannot commit or flush must not stop the large messages of all others. */
   private static final long PERMIT_TIMEOUT_NANOS = 5_000_000_000L;
@@ -49,6 +53,7 @@ public final class ExecutionPool {
   private final GuestRuntime runtime;
   private final Scheduler scheduler;
   private final StreamDirectory directory;
+  private final List<GuestExecutor> executors = new ArrayList<>();
   private final List<Execution> available = new ArrayList<>();
 
   ExecutionPool(
@@ -70,9 +75,9 @@ public final class ExecutionPool {
   /** Returns the execution for a callback of a tenant for which {@link Scheduler#canRun} holds. */
   Execution getCurrent() {
     if (available.isEmpty()) {
+      executors.add(runtime.createExecutor());
       available.add(
-          new Execution(
-              new CallbackContext(runtime.createExecutor()), new ExecutionRouter(directory)));
+          new Execution(new CallbackContext(executors.getLast()), new ExecutionRouter(directory)));
     }
     return available.getLast();
   }
@@ -106,6 +111,15 @@ public final class ExecutionPool {
       execution.permitRelease = new OutputPermit(state);
     }
     return outputPermits.tryAcquire(execution.permitRelease);
+  }
+
+  /** Returns the size of the guests' memories, and of what suspended callbacks may hold. */
+  public long getSizeBytes() {
+    long sizeBytes = (executors.size() - available.size()) * MAX_SUSPENDED_BYTES;
+    for (GuestExecutor executor : executors) {
+      sizeBytes += executor.getMemoryBytes();
+    }
+    return sizeBytes;
   }
 
   /** Frees what the executions that ended in this turn still hold. */

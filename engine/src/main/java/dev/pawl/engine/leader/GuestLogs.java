@@ -20,6 +20,9 @@ final class GuestLogs implements CallbackContext.LogSink {
   /** Beyond this, the stream that has not logged for longest loses its lines. */
   private static final long MAX_BYTES = 512 << 10;
 
+  /** The same on a node with little memory for each replica. One stream's lines fit. */
+  private static final long MIN_BYTES = 128 << 10;
+
   private static final int LINE_OVERHEAD_BYTES = 160;
 
   private final LoopServices loop;
@@ -65,9 +68,14 @@ final class GuestLogs implements CallbackContext.LogSink {
             invocation.getKey().decodeText(),
             line.decodeText()));
     sizeBytes += estimateBytes(lines.getLast());
-    while (sizeBytes > MAX_BYTES) {
+    long maxBytes = Math.clamp(loop.memory().getMarkBytesPerReplica() / 4, MIN_BYTES, MAX_BYTES);
+    while (sizeBytes > maxBytes) {
       requireNonNull(linesByStreamId.pollFirstEntry()).getValue().forEach(this::release);
     }
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   void eraseKey(int erasedStreamId, String key) {

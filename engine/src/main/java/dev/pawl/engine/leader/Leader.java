@@ -29,6 +29,7 @@ public final class Leader {
   private final Forwarder forwarder;
   private final TimerDispatch timers;
   private final OutputReads outputs;
+  private final GuestLogs logs;
   private final Housekeeping housekeeping;
   private final ErasureSweeper erasureSweeper;
   private final BackupRequests backups;
@@ -52,7 +53,7 @@ public final class Leader {
     waiting = new WaitingWork(loop.scheduler());
     context = new LeaderContext(partitionId, replica, state, log, waiting, loop);
     quotas = new StorageQuotas(context);
-    GuestLogs logs = new GuestLogs(loop);
+    logs = new GuestLogs(loop);
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
     traces = new LossTraces(context, quotas);
@@ -110,6 +111,10 @@ public final class Leader {
   /** Runs the messages that have arrived and are waiting for more to share a chunk with. */
   public void runArrivedMessages() {
     intake.runChunk();
+  }
+
+  public long getGuestLogBytes() {
+    return logs.getSizeBytes();
   }
 
   public void onDefinitionsChanged() {

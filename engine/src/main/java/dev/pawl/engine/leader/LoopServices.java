@@ -52,10 +52,13 @@ public record LoopServices(
         transport);
   }
 
-  /** Returns the most that a loop's executions, queued work and forwarded messages take. */
-  public static long getMaxWorkBytes(long memoryBudgetBytes) {
-    return ExecutionPool.getMaxCount(memoryBudgetBytes) * ExecutionPool.MAX_EXECUTION_BYTES
-        + Scheduler.getMaxQueuedBytes(memoryBudgetBytes)
+  public static long getMaxExecutionBytes(long memoryBudgetBytes) {
+    return ExecutionPool.getMaxCount(memoryBudgetBytes) * ExecutionPool.MAX_EXECUTION_BYTES;
+  }
+
+  /** Returns the most that a loop's queued work and its forwarded messages in flight take. */
+  public static long getMaxQueuedBytes(long memoryBudgetBytes) {
+    return Scheduler.getMaxQueuedBytes(memoryBudgetBytes)
         + ForwardBudget.getLimitBytes(memoryBudgetBytes);
   }
 

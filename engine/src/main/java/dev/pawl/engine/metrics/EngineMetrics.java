@@ -33,6 +33,8 @@ public final class EngineMetrics {
       Stream.generate(Counter::new).limit(ACK_LATENCY_BOUNDS_MICROS.size() + 1L).toList();
   private final Counter ackLatencySumMicros = new Counter();
   private final Counter instanceMemoryBytes = new Counter();
+  private final Counter executionBytes = new Counter();
+  private final Counter unflushedBytes = new Counter();
   private final Counter queuedBytes = new Counter();
   private final RolloutMetrics rollouts = new RolloutMetrics();
 
@@ -96,6 +98,14 @@ public final class EngineMetrics {
 
   public RolloutMetrics getRollouts() {
     return rollouts;
+  }
+
+  public Counter getExecutionBytes() {
+    return executionBytes;
+  }
+
+  public Counter getUnflushedBytes() {
+    return unflushedBytes;
   }
 
   public Counter getQueuedBytes() {

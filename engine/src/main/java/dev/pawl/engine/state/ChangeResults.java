@@ -55,6 +55,10 @@ public final class ChangeResults implements RowKind {
     }
   }
 
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
   @Override
   public List<TableLoad> listLoads(int formatVersion) {
     return List.of(new TableLoad(Table.CHANGES, this::load));

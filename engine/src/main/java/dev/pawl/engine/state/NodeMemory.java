@@ -30,6 +30,9 @@ public final class NodeMemory {
   /** The part of {@code rebuildBytes} for the positions of paused replays. */
   private static final long PAUSED_REPLAY_BYTES = 2 << 20;
 
+  /** A replica's fixed structures, and the buffers that its leader retains. */
+  private static final long REPLICA_BYTES = 96 << 10;
+
   private final Capacities capacities;
   private final LongSupplier externalBytes;
   private final Pool rebuildPool;
@@ -80,6 +83,10 @@ public final class NodeMemory {
     tableBytes.addAndGet(bytes);
   }
 
+  public long getTableBytes() {
+    return tableBytes.get() + replicaCount.get() * REPLICA_BYTES;
+  }
+
   public long getMarkBytesPerReplica() {
     return capacities.markBytes() / replicaCount.get();
   }
@@ -109,6 +116,6 @@ public final class NodeMemory {
   }
 
   private long getPinnedBytes() {
-    return tableBytes.get() + externalBytes.getAsLong();
+    return getTableBytes() + externalBytes.getAsLong();
   }
 }

@@ -207,6 +207,7 @@ public final class PartitionState {
         + retained.getSizeBytes()
         + sourceNames.getSizeBytes()
         + sourceGaps.getSizeBytes()
+        + changeResults.getSizeBytes()
         + (long) outboxes.getQueues().size() * Outboxes.QUEUE_BYTES;
   }
 

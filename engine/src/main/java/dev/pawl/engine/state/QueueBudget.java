@@ -27,6 +27,10 @@ public final class QueueBudget {
     return usedBytes + flushingBytes > FULL_FACTOR * limitBytes;
   }
 
+  public long getHeldBytes() {
+    return usedBytes + flushingBytes;
+  }
+
   void addPartitions(int count) {
     partitionCount += count;
   }

@@ -56,6 +56,9 @@ final class StoredQueue<E extends Comparable<E>> {
   /** The entries that stay in memory after a flush. */
   private static final int IDLE_WINDOW_COUNT = 16;
 
+  /** Fewer stay once their {@link Layout#getVariableBytes} reach this. */
+  private static final int IDLE_WINDOW_BYTES = 512;
+
   // Each load between two flushes reads more than the one before, so a busy queue needs few.
   private static final int MIN_LOAD_BYTES = 256;
   private static final int MAX_LOAD_BYTES = 64 << 10;
@@ -283,19 +286,21 @@ final class StoredQueue<E extends Comparable<E>> {
     E headEnd = findHeadEnd();
     E lastEvicted = null;
     int count = 0;
+    int variableBytes = 0;
     for (var iterator = window.entrySet().iterator(); iterator.hasNext(); ) {
       Map.Entry<E, Boolean> next = iterator.next();
       E entry = next.getKey();
       boolean isInHead = headEnd == null || entry.compareTo(headEnd) <= 0;
-      if (isInHead && ++count == IDLE_WINDOW_COUNT) {
-        headEnd = entry;
-      }
       if (next.getValue()) {
         layout.onStored(entry);
+        variableBytes += layout.getVariableBytes(entry);
         if (!isInHead) {
           lastEvicted = entry;
           iterator.remove();
         }
+      }
+      if (isInHead && (++count == IDLE_WINDOW_COUNT || variableBytes >= IDLE_WINDOW_BYTES)) {
+        headEnd = entry;
       }
     }
     if (headEnd != null && lastEvicted != null) {

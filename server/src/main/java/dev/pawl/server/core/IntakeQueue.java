@@ -77,6 +77,11 @@ final class IntakeQueue {
     }
   }
 
+  /** Thread-safe. */
+  long getForwardedBytes() {
+    return forwardedPool.getUsedAmount();
+  }
+
   private static boolean hasForwardedMessages(ClientSession session, byte[] frame) {
     return session instanceof ForwardSession && Frames.getType(frame) == ForwardFrames.MESSAGES;
   }

@@ -10,6 +10,7 @@ import dev.pawl.control.service.TenantExecutor;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.EngineConfig;
 import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Definitions;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,8 @@ public final class Node {
   private final ControlLoop controlLoop;
   private final PartitionLoopSet partitionLoops;
   private final int id;
+  private final ModuleCache modules;
+  private final NodeMemory memory;
   private final Authenticator authenticator;
   private final ReplicaEventLog eventLog = new ReplicaEventLog();
   private volatile boolean isStopping;
@@ -60,7 +64,7 @@ public final class Node {
     }
     Clock clock = environment.getClock();
     GuestRuntime runtime = environment.getGuestRuntime();
-    ModuleCache modules =
+    modules =
         new ModuleCache(
             runtime,
             environment.getModulePool(),
@@ -69,6 +73,7 @@ public final class Node {
     EngineConfig engineConfig =
         environment.createEngineConfig(
             settings.memoryBudgetBytes() / (loops.size() - 1), modules::getResidentBytes);
+    memory = engineConfig.memory();
     IntakeTick tick =
         new IntakeTick(settings.tick(), settings.spec().id(), clock.getMonotonicNanos());
     StageLatencies stageLatencies = new StageLatencies();
@@ -110,6 +115,19 @@ public final class Node {
 
   public NodeLoop getLoop(int loopIndex) {
     return loopIndex == Loops.CONTROL_LOOP_INDEX ? controlLoop : partitionLoops.getLoop(loopIndex);
+  }
+
+  /** Returns what the loops have charged to {@code part} at the ends of their last turns. */
+  public long getUsedBytes(HeapUsage.Part part) {
+    return switch (part) {
+      case MODULES -> modules.getResidentBytes();
+      case TABLES -> memory.getTableBytes();
+      case REBUILDS -> memory.getRebuildPool().getUsedAmount();
+      default ->
+          IntStream.range(1, partitionLoops.getLoopCount())
+              .mapToLong(index -> partitionLoops.getLoop(index).getUsedBytes(part))
+              .sum();
+    };
   }
 
   public ReplicaEventLog getEventLog() {

@@ -6,6 +6,7 @@ import dev.pawl.control.rpc.Responder;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.ForwardSession;
+import dev.pawl.engine.metrics.Counter;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
@@ -29,6 +30,7 @@ final class PartitionLoop implements NodeLoop {
   private final IntakeQueue intake;
   private final StageSampler sampler;
   private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
+  private final Counter cachedEntryBytes = new Counter();
   private long revision;
 
   PartitionLoop(
@@ -92,6 +94,19 @@ final class PartitionLoop implements NodeLoop {
     deferredTasks.add(task);
   }
 
+  /** Thread-safe. */
+  long getUsedBytes(HeapUsage.Part part) {
+    EngineMetrics metrics = engine.getMetrics();
+    return switch (part) {
+      case EXECUTIONS -> metrics.getExecutionBytes().get();
+      case QUEUED_WORK -> metrics.getQueuedBytes().get() + intake.getForwardedBytes();
+      case UNFLUSHED_ROWS -> metrics.getUnflushedBytes().get();
+      case LOG_ENTRIES -> cachedEntryBytes.get();
+      case INSTANCES -> metrics.getInstanceMemoryBytes().get();
+      default -> 0;
+    };
+  }
+
   ReplicaHost getHost() {
     return host;
   }
@@ -142,6 +157,7 @@ final class PartitionLoop implements NodeLoop {
     engine.endTurn();
     sampler.onEntriesProposed();
     host.endTurn();
+    cachedEntryBytes.set(host.getCachedBytes());
     host.recordTurn(clock.getMonotonicNanos() - startNanos);
   }
 

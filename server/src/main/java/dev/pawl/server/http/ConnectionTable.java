@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.Pools;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,13 +24,11 @@ import org.jspecify.annotations.Nullable;
  * connection beyond the limit replaces the longest idle one of the owner that has the most.
  */
 final class ConnectionTable {
-  /** Connections beyond the limit on requests, so that a full table always has idle connections. */
-  static final int SPARE_CONNECTIONS = 512;
-
   private static final int ANONYMOUS = -1;
 
   private record HeadCharge(int ownerId, long sizeBytes) {}
 
+  private final Pool connections;
   private final Pool requests;
   private final Pool heads;
 
@@ -39,19 +38,20 @@ final class ConnectionTable {
   private final Map<HttpConnection, Integer> ownerIds = new HashMap<>();
   private final Map<Integer, SequencedSet<HttpConnection>> idleByOwnerId = new HashMap<>();
 
-  ConnectionTable(Pool requests, Pool heads) {
-    this.heads = heads;
-    this.requests = requests;
+  ConnectionTable(Pools pools) {
+    connections = pools.httpConnections();
+    heads = pools.httpHeads();
+    requests = pools.httpRequests();
   }
 
   synchronized void add(HttpConnection connection) {
-    if (ownerIds.size()
-        == requests.getCapacity() + Math.min(SPARE_CONNECTIONS, requests.getCapacity() / 3)) {
+    if (ownerIds.size() == connections.getCapacity()) {
       HttpConnection evicted =
           Collections.max(idleByOwnerId.values(), Comparator.comparingInt(SequencedSet::size))
               .getFirst();
       evict(evicted);
     }
+    connections.charge(ANONYMOUS, 1);
     addIdle(connection, ANONYMOUS);
   }
 
@@ -123,6 +123,7 @@ final class ConnectionTable {
     if (ownerIds.containsKey(connection)) {
       removeIdle(connection);
       ownerIds.remove(connection);
+      connections.release(ANONYMOUS, 1);
       releaseHeadCharge(connection);
     }
   }

@@ -2,11 +2,14 @@ package dev.pawl.server.http;
 
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.protocol.Pool;
+import dev.pawl.server.HeapPlan;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.Pools;
+import dev.pawl.server.core.HeapUsage.Part;
 import dev.pawl.server.core.Node;
+import dev.pawl.server.heap.Account;
 import dev.pawl.server.transport.Sockets;
 import dev.pawl.storage.NodeStorage;
 import io.netty.channel.Channel;
@@ -41,15 +44,20 @@ public final class HttpServer {
       NodeStorage storage,
       Pools pools,
       @Nullable CertificateValidity certificate) {
-    connections = new ConnectionTable(pools.httpRequests(), pools.httpHeads());
+    connections = new ConnectionTable(pools);
     bodyBytes = pools.httpBodies();
     ReplicaSampler sampler = new ReplicaSampler(node, loops);
+    Account heap =
+        HeapPlan.of(config.resources())
+            .createAccounts(
+                pools,
+                part -> part == Part.INDEXES ? storage.getIndexBytes() : node.getUsedBytes(part));
     api =
         new Api(
             node,
             new GatewayClient(config, node::getClusterId, bodyBytes),
             sampler,
-            new Metrics(node, loops.size(), sampler, storage, pools, certificate),
+            new Metrics(node, loops.size(), sampler, storage, pools, heap, certificate),
             pools);
   }
 

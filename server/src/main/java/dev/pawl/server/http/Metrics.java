@@ -13,6 +13,7 @@ import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Node;
+import dev.pawl.server.heap.Account;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageMetrics;
 import java.time.Instant;
@@ -43,6 +44,7 @@ final class Metrics {
   private final ReplicaSampler sampler;
   private final NodeStorage storage;
   private final Pools pools;
+  private final Account heap;
   private final @Nullable CertificateValidity certificate;
   private final ReplicaEventLog eventLog;
 
@@ -52,6 +54,7 @@ final class Metrics {
       ReplicaSampler sampler,
       NodeStorage storage,
       Pools pools,
+      Account heap,
       @Nullable CertificateValidity certificate) {
     this.certificate = certificate;
     engines =
@@ -63,6 +66,7 @@ final class Metrics {
     this.sampler = sampler;
     this.storage = storage;
     this.pools = pools;
+    this.heap = heap;
     eventLog = node.getEventLog();
   }
 
@@ -110,6 +114,9 @@ final class Metrics {
     }
     writePools(text, "pool_capacity", "Size of a pool that tenants share", Pool::getCapacity);
     writePools(text, "pool_used", "What tenants hold of that pool", Pool::getUsedAmount);
+    writeAccounts(
+        text, "memory_capacity_bytes", "Budget of a part of the heap", Account::capacityBytes);
+    writeAccounts(text, "memory_used_bytes", "What is charged to that part", Account::getUsedBytes);
     return text.toString();
   }
 
@@ -123,6 +130,15 @@ final class Metrics {
     writeHeader(text, "refusals_total", "counter", "Messages refused, by error code");
     countsByCode.forEach(
         (code, count) -> writeValue(text, "refusals_total{reason=\"" + code + "\"}", count));
+  }
+
+  private void writeAccounts(
+      StringBuilder text, String name, String help, ToLongFunction<Account> selector) {
+    writeHeader(text, name, "gauge", help);
+    for (Account account : heap.streamTree().toList()) {
+      writeValue(
+          text, name + "{account=\"" + account.name() + "\"}", selector.applyAsLong(account));
+    }
   }
 
   private void writePools(

@@ -74,7 +74,11 @@ final class OutputEndpoints {
             .withBudget(new PooledBudget(pools.httpOutputs(), tenantId))
             .withWatcher(client.getWatcher())
             .withStopAtEnd(!exchange.getBooleanParameter("follow", true));
-    pools.httpStreams().acquire(tenantId, 1);
+    int unitCount =
+        Math.ceilDiv(
+            client.getClient().getRouting().partitioner().partitionCount(),
+            Pools.PARTITIONS_PER_STREAM_UNIT);
+    pools.httpStreams().acquire(tenantId, unitCount);
     try (OutputConsumer consumer = client.getClient().createConsumer(options)) {
       // The response starts after this, so that a refused read gets its own status.
       consumer.checkStart();
@@ -94,7 +98,7 @@ final class OutputEndpoints {
             streamId == PartitionRequest.ALL_STREAMS);
       }
     } finally {
-      pools.httpStreams().release(tenantId, 1);
+      pools.httpStreams().release(tenantId, unitCount);
     }
   }
 

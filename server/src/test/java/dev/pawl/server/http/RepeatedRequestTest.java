@@ -83,7 +83,7 @@ class RepeatedRequestTest {
     Api.handle(
         new Exchange(
             connection,
-            new ConnectionTable(new Pool("requests", 1), new Pool("heads", 1)),
+            new ConnectionTable(ResponseMemoryTest.createSmallPools()),
             new Pool("bytes", 1)),
         createFailingRoutes(code));
 

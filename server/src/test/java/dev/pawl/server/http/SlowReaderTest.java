@@ -73,7 +73,7 @@ class SlowReaderTest {
     exchange =
         new Exchange(
             connection,
-            new ConnectionTable(new Pool("requests", 1), new Pool("heads", 1)),
+            new ConnectionTable(ResponseMemoryTest.createSmallPools()),
             new Pool("bytes", 1));
   }
 

@@ -35,7 +35,7 @@ class TenantShareTest extends HttpTestBase {
     assertThat(sendHead(keptAlive, caller, "GET", "/modules/echo", "")).isEqualTo(200);
     Socket oldest = connect(caller);
     for (int count = 0;
-        count < Pools.MIN_HTTP_REQUESTS + ConnectionTable.SPARE_CONNECTIONS + 100;
+        count < Pools.MIN_HTTP_REQUESTS + Pools.SPARE_HTTP_CONNECTIONS + 100;
         count++) {
       connect(caller);
     }

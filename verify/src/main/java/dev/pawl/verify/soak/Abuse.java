@@ -2,7 +2,10 @@ package dev.pawl.verify.soak;
 
 import dev.pawl.protocol.Limits;
 
-/** A way to use much of a node within the default quotas, and the guest code that it needs. */
+/**
+ * A way to use much of a node within the default quotas, and the guest code that it needs. Every
+ * count or size that a tenant controls belongs here, so that {@link HeapCheck} covers it.
+ */
 enum Abuse {
   LARGE_STATES(
       "(call $state_resize (i32.const 65536)) (call $fill) (call $state_write (i32.const 0) (i32.const 0) (i32.const 65536))"),
@@ -18,7 +21,24 @@ enum Abuse {
   EVICTIONS("(call $state_resize (i32.const 1))"),
   CONSUMERS("(call $emit (i32.const 0) (i32.const 65536))"),
   OPEN_CALLS(""),
-  STALLED_FRAMES("");
+  STALLED_FRAMES(""),
+  LARGE_MEMORIES("(drop (memory.grow (i32.const 239))) (loop $again (br $again))"),
+  LARGE_CONFIGURATIONS(""),
+  FORWARDS(
+      repeat(
+          8,
+          "(i32.store (i32.const 64) (i32.wrap_i64 (call $random))) (call $send (i32.const 0) (i32.const 8) (i32.const 64) (i32.const 4) (i32.const 0) (i32.const 4096))")),
+  STREAMS("(call $state_resize (i32.const 1))"),
+  SOURCES(""),
+  SEQUENCES(""),
+  TOKENS(""),
+  REPLAYS("(call $state_resize (i32.const 1))"),
+  IDLE_CONNECTIONS(""),
+  IDLE_HTTP_CONNECTIONS(""),
+  STALLED_HTTP_BODIES(""),
+  UNREAD_HTTP_RESPONSES(LARGE_STATES.onMessage),
+  IDLE_EVENT_STREAMS(""),
+  UNREAD_EVENT_STREAMS(CONSUMERS.onMessage);
 
   private final String onMessage;
 
@@ -41,6 +61,7 @@ enum Abuse {
                 (call $emit (i32.const 0) (i32.const 65536)))
               """
                   .formatted(version + 1);
+          case FORWARDS -> "(data (i32.const 0) \"FORWARDS\")";
           default -> "";
         };
     return """
@@ -50,6 +71,8 @@ enum Abuse {
           (import "pawl" "timer_set" (func $timer_set (param i32 i64)))
           (import "pawl" "emit" (func $emit (param i32 i32)))
           (import "pawl" "log" (func $log (param i32 i32)))
+          (import "pawl" "random_u64" (func $random (result i64)))
+          (import "pawl" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
           (memory (export "memory") 17)
           %s
           (func $fill (memory.fill (i32.const 0) (i32.const %d) (i32.const 65536)))

@@ -9,30 +9,31 @@ import dev.pawl.client.PageBudget;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.client.SendResult;
+import dev.pawl.client.StreamMessage;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.Principal;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.config.Address;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.Socket;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Performs one random {@link Abuse} after another, each in a stream of its own, on one thread. */
+/** Performs one {@link Abuse} after another, each in a stream of its own, on one thread. */
 final class HostileTenant {
   private static final String MODULE = "m";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -44,24 +45,36 @@ final class HostileTenant {
 
   private final String tenant;
   private final ClientOptions options;
+  private final SocketAbuses sockets;
   private final SplittableRandom random;
   private final Consumer<ErrorCode> onRefusal;
+  private final AtomicInteger stepCount = new AtomicInteger();
   private int version;
 
   HostileTenant(
       String tenant,
       ClientOptions options,
+      List<Address> httpAddresses,
       SplittableRandom random,
       Consumer<ErrorCode> onRefusal) {
     this.tenant = tenant;
     this.options = options.withTimeout(TIMEOUT);
+    sockets = new SocketAbuses(tenant, options, httpAddresses, random);
     this.random = random;
     this.onRefusal = onRefusal;
   }
 
-  void runUntil(BooleanSupplier isDone) throws InterruptedException, InvalidModuleException {
-    while (!isDone.getAsBoolean()) {
-      Abuse abuse = Abuse.values()[random.nextInt(Abuse.values().length)];
+  /** Returns how many steps have ended, also by a refusal. */
+  int getStepCount() {
+    return stepCount.get();
+  }
+
+  /** Starts with {@code firstAbuse}, and continues with random ones of {@code abuses}. */
+  void runUntil(Abuse firstAbuse, List<Abuse> abuses, BooleanSupplier isDone)
+      throws InterruptedException, InvalidModuleException {
+    for (Abuse abuse = firstAbuse;
+        !isDone.getAsBoolean();
+        abuse = abuses.get(random.nextInt(abuses.size()))) {
       long endNanos =
           System.nanoTime() + Duration.ofMillis(random.nextInt(MAX_EPISODE_MILLIS)).toNanos();
       boolean removesStream = random.nextInt(4) == 0;
@@ -72,15 +85,18 @@ final class HostileTenant {
           deploy(client.getAdmin(), abuse);
           while (System.nanoTime() - endNanos < 0 && !isDone.getAsBoolean()) {
             runStep(client, producer, abuse);
+            stepCount.incrementAndGet();
           }
         } finally {
           producer.abort();
+          sockets.closeAll();
           if (removesStream) {
             client.getAdmin().removeStream(tenant, abuse.name(), /* discardsForwarded= */ true);
           }
         }
       } catch (PawlException e) {
         onRefusal.accept(e.getCode());
+        stepCount.incrementAndGet();
         Thread.sleep(PAUSE_MILLIS);
       } catch (IOException _) {
         // A node has closed a stalled connection.
@@ -123,7 +139,53 @@ final class HostileTenant {
               .mapToObj(_ -> client.call(Frames.CATALOG_GROUP, new ListStreams(tenant)))
               .toList()
               .forEach(PawlClient::await);
-      case STALLED_FRAMES -> stallFrames();
+      case LARGE_CONFIGURATIONS -> {
+        byte[] config = new byte[Limits.MAX_CONFIG_BYTES];
+        random.nextBytes(config);
+        admin.setModuleConfig(tenant, abuse.name(), MODULE, config);
+      }
+      case STREAMS -> {
+        String stream = "s" + version++;
+        admin.deployModule(tenant, stream, MODULE, WatCompiler.compile(abuse.createWat(0)), false);
+        producer.openSource(client.findStream(tenant, stream).id(), "source");
+      }
+      case SOURCES ->
+          IntStream.range(0, 20)
+              .mapToObj(_ -> producer.openSourceAsync(streamId, "%0100d".formatted(version++)))
+              .toList()
+              .forEach(PawlClient::await);
+      case SEQUENCES ->
+          requireAcknowledged(
+              producer
+                  .sendBatch(
+                      random
+                          .ints(2_000, 0, Integer.MAX_VALUE)
+                          .mapToObj(
+                              number ->
+                                  new StreamMessage(
+                                      streamId,
+                                      number,
+                                      Message.of("k" + number % 50_000, Bytes.EMPTY)))
+                          .toList())
+                  .join());
+      case TOKENS -> admin.createToken(tenant, Principal.Role.READ);
+      case REPLAYS -> {
+        requireAcknowledged(
+            producer
+                .sendBatch(streamId, Collections.nCopies(50, Message.of("k", new byte[10_000])))
+                .join());
+        admin.replayInstance(tenant, abuse.name(), MODULE, "k");
+      }
+      case UNREAD_HTTP_RESPONSES, UNREAD_EVENT_STREAMS -> {
+        send(producer, streamId, 30, 0);
+        sockets.openSockets(abuse, MODULE);
+      }
+      case STALLED_FRAMES,
+          IDLE_CONNECTIONS,
+          IDLE_HTTP_CONNECTIONS,
+          STALLED_HTTP_BODIES,
+          IDLE_EVENT_STREAMS ->
+          sockets.openSockets(abuse, MODULE);
       default -> send(producer, streamId, 100, 0);
     }
   }
@@ -138,47 +200,18 @@ final class HostileTenant {
     List<String> keys =
         random.longs(count, 0, Long.MAX_VALUE).mapToObj("%01000d"::formatted).toList();
     byte[] payload = new byte[payloadBytes];
-    for (var result :
+    requireAcknowledged(
         producer
             .sendBatch(streamId, keys.stream().map(key -> Message.of(key, payload)).toList())
-            .join()) {
-      Failure failure = result.failure();
-      if (failure != null) {
-        throw failure.toException();
-      }
-    }
+            .join());
     return keys;
   }
 
-  /** Announces frames of the largest size, and sends none of their bytes. */
-  private void stallFrames() throws IOException, InterruptedException {
-    byte[] hello =
-        Frames.encodeCall(1, Frames.NO_GROUP, new Hello(Frames.PROTOCOL_VERSION, options.token()));
-    List<Socket> sockets = new ArrayList<>();
-    try {
-      for (int count = 0; count < 10; count++) {
-        Address address =
-            Address.parse(options.addresses().get(random.nextInt(options.addresses().size())));
-        Socket socket = new Socket(address.host(), address.port());
-        sockets.add(socket);
-        socket.setSoTimeout((int) TIMEOUT.toMillis());
-        socket
-            .getOutputStream()
-            .write(
-                new WireWriter()
-                    .writeInt(hello.length)
-                    .writeRaw(hello, 0, hello.length)
-                    .toByteArray());
-        DataInputStream input = new DataInputStream(socket.getInputStream());
-        input.skipNBytes(Integer.reverseBytes(input.readInt()));
-        socket
-            .getOutputStream()
-            .write(new WireWriter().writeInt(Limits.MAX_CLIENT_FRAME_BYTES).toByteArray());
-      }
-      Thread.sleep(TIMEOUT.dividedBy(2));
-    } finally {
-      for (Socket socket : sockets) {
-        socket.close();
+  private static void requireAcknowledged(List<SendResult> results) {
+    for (SendResult result : results) {
+      Failure failure = result.failure();
+      if (failure != null) {
+        throw failure.toException();
       }
     }
   }

@@ -1,12 +1,9 @@
 package dev.pawl.verify.soak;
 
-import dev.pawl.client.Admin;
-import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Principal;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
@@ -15,16 +12,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /**
- * One soak of a local cluster: a quiet period, the hostile tenants, a restart and their removal.
+ * One soak of a local cluster: a quiet period, the hostile tenants, the same beside a paused node,
+ * a restart and their removal.
  */
 final class SoakRun {
   static final int MEMORY_MIB = 1024;
@@ -38,10 +33,10 @@ final class SoakRun {
       List<String> violations) {}
 
   private static final Duration MAX_QUIET_TIME = Duration.ofSeconds(30);
+  private static final Duration MAX_PAUSE_TIME = Duration.ofSeconds(15);
   private static final int MAX_EXTRA_SECONDS = 180;
 
   private final LocalCluster cluster;
-  private final Map<ErrorCode, Long> refusalCounts = new ConcurrentHashMap<>();
   private final List<String> violations = Collections.synchronizedList(new ArrayList<>());
   private volatile long peakResidentBytes;
   private volatile boolean isDone;
@@ -54,69 +49,60 @@ final class SoakRun {
       throws IOException, InterruptedException, ExecutionException, InvalidModuleException {
     HonestTenant.Latency quietLatency;
     HonestTenant.Latency latency;
+    HostileLoad load;
     try (PawlClient operator =
             PawlClient.connect(cluster.getClientOptions().withTimeout(Duration.ofMinutes(2)));
         PawlClient honestClient =
-            PawlClient.connect(createTenant(operator.getAdmin(), HonestTenant.NAME));
+            PawlClient.connect(
+                HostileLoad.createTenant(cluster, operator.getAdmin(), HonestTenant.NAME));
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       HonestTenant honest = new HonestTenant(honestClient);
-      SplittableRandom random = new SplittableRandom(seed);
-      List<HostileTenant> hostiles = new ArrayList<>();
-      for (int index = 0; index < tenantCount; index++) {
-        String name = getHostileName(index);
-        hostiles.add(
-            new HostileTenant(
-                name,
-                createTenant(operator.getAdmin(), name),
-                random.split(),
-                code -> refusalCounts.merge(code, 1L, Long::sum)));
-      }
+      load = new HostileLoad(cluster, operator.getAdmin(), seed, tenantCount);
       Duration quietTime = Collections.min(List.of(duration.dividedBy(4), MAX_QUIET_TIME));
       honest.measureLatency(quietTime); // A warm-up.
       quietLatency = honest.measureLatency(quietTime);
 
-      List<Future<?>> tasks = new ArrayList<>();
-      tasks.add(threads.submit(this::sampleMemory));
-      for (HostileTenant hostile : hostiles) {
-        tasks.add(
-            threads.submit(
-                () -> {
-                  hostile.runUntil(() -> isDone);
-                  return hostile;
-                }));
-      }
+      Future<?> sampler = threads.submit(this::sampleMemory);
+      load.start(List.of(Abuse.values()));
       try {
         latency = honest.measureLatency(duration);
         // On a slow machine, a short run may end before any tenant has reached a limit.
-        for (int count = 0; refusalCounts.isEmpty() && count < MAX_EXTRA_SECONDS; count++) {
+        for (int count = 0;
+            load.getRefusalCounts().isEmpty() && count < MAX_EXTRA_SECONDS;
+            count++) {
           honest.measureLatency(Duration.ofSeconds(1));
         }
+        checkHeaps();
+        int laggingId = cluster.getNodeIds().getLast();
+        cluster.pause(laggingId);
+        honest.measureLatency(Collections.min(List.of(quietTime, MAX_PAUSE_TIME)));
+        cluster.resume(laggingId);
+        checkHeaps();
+      } catch (IOException e) {
+        throw new IOException(e.getMessage() + "; the logs are in " + cluster.copyLogs(), e);
       } finally {
         isDone = true;
+        load.stop();
       }
-      for (Future<?> task : tasks) {
-        task.get();
-      }
-      checkNodes();
-      checkRecovery(operator.getAdmin(), honest, tenantCount);
+      sampler.get();
+      checkNodes(load);
+      checkRecovery(honest, load);
     }
     return new Result(
         quietLatency,
         latency,
         peakResidentBytes >> 20,
-        new TreeMap<>(refusalCounts),
+        load.getRefusalCounts(),
         List.copyOf(violations));
   }
 
-  private static String getHostileName(int index) {
-    return "hostile-" + index;
-  }
-
-  private ClientOptions createTenant(Admin admin, String name) {
-    admin.createTenant(name);
-    return ClientOptions.of(
-        cluster.getClientOptions().addresses(),
-        admin.createToken(name, Principal.Role.ADMIN).secret());
+  private void checkHeaps() throws IOException {
+    for (int nodeId : cluster.getNodeIds()) {
+      String violation = new HeapCheck(cluster).findViolation(nodeId);
+      if (violation != null) {
+        violations.add(violation);
+      }
+    }
   }
 
   private boolean sampleMemory() throws InterruptedException {
@@ -133,7 +119,7 @@ final class SoakRun {
     return true;
   }
 
-  private void checkNodes() {
+  private void checkNodes(HostileLoad load) {
     cluster.getNodeIds().stream()
         .filter(id -> cluster.findProcess(id).isEmpty())
         .forEach(id -> violations.add("node " + id + " has exited"));
@@ -142,12 +128,12 @@ final class SoakRun {
           "a node had %d MiB resident, over its memory-mib of %d"
               .formatted(peakResidentBytes >> 20, MEMORY_MIB));
     }
-    if (refusalCounts.containsKey(ErrorCode.INTERNAL)) {
+    if (load.getRefusalCounts().containsKey(ErrorCode.INTERNAL)) {
       violations.add("a request failed with INTERNAL");
     }
   }
 
-  private void checkRecovery(Admin admin, HonestTenant honest, int tenantCount) {
+  private void checkRecovery(HonestTenant honest, HostileLoad load) {
     Failure failure = honest.findFirstFailure();
     if (failure != null) {
       violations.add("a message of the honest tenant failed: " + failure.message());
@@ -156,9 +142,7 @@ final class SoakRun {
       cluster.killAll();
       cluster.startAll();
       cluster.waitUntilReady();
-      for (int index = 0; index < tenantCount; index++) {
-        admin.removeTenant(getHostileName(index));
-      }
+      load.removeTenants();
       long appliedCount = honest.readAppliedCount();
       if (appliedCount != honest.getSentCount()) {
         violations.add(

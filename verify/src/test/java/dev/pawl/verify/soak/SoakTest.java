@@ -18,7 +18,7 @@ class SoakTest {
   @Timeout(600)
   static void runSoak(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = SoakCommand.startCluster(directory)) {
-      result = new SoakRun(cluster).run(1, 14, Duration.ofSeconds(16));
+      result = new SoakRun(cluster).run(1, Abuse.values().length, Duration.ofSeconds(16));
     }
   }
 
