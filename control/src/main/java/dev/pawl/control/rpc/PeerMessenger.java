@@ -1,5 +1,7 @@
 package dev.pawl.control.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
@@ -64,7 +66,9 @@ public final class PeerMessenger {
     void onDiskMarkNotice(int fromNodeId, ControlMessage.DiskMarkNotice notice);
   }
 
-  private record PendingCall(int nodeId, Consumer<byte[]> onAnswer) {}
+  /** Timers cannot be cancelled, so they hold only its id, and its answer frees the request. */
+  private record PendingCall(
+      int nodeId, Consumer<byte[]> onAnswer, Consumer<Failure> onFailure, Runnable send) {}
 
   private final NodeSpec self;
   private final Executor loopExecutor;
@@ -148,20 +152,22 @@ public final class PeerMessenger {
             onFailure.accept(Frames.decodeFailure(frame));
           }
         };
-    pendingCalls.put(requestId, new PendingCall(nodeId, onAnswer));
     ControlMessage message =
         new ControlMessage.Call(self.address(), Frames.encodeCall(requestId, groupId, request));
+    pendingCalls.put(
+        requestId, new PendingCall(nodeId, onAnswer, onFailure, () -> send(route, message)));
     send(route, message);
     timers.repeatWhile(
         Math.min(timeoutMillis / SENDS_PER_CALL + 1, MAX_RESEND_INTERVAL_MILLIS),
         () -> pendingCalls.containsKey(requestId),
-        () -> send(route, message));
+        () -> requireNonNull(pendingCalls.get(requestId)).send().run());
     timers.schedule(
         timeoutMillis,
         () -> {
-          if (pendingCalls.remove(requestId) != null) {
+          PendingCall call = pendingCalls.remove(requestId);
+          if (call != null) {
             String reason = "node %d did not answer within %d ms".formatted(nodeId, timeoutMillis);
-            onFailure.accept(Failure.of(ErrorCode.UNAVAILABLE, reason));
+            call.onFailure().accept(Failure.of(ErrorCode.UNAVAILABLE, reason));
           }
         });
   }

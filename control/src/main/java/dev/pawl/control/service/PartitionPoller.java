@@ -1,5 +1,7 @@
 package dev.pawl.control.service;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Route;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one request to the leader of every partition. A leader that a follower names is also asked
@@ -68,10 +71,11 @@ final class PartitionPoller {
     private final PartitionRequest<R> request;
     private final long timeoutMillis;
     private final BiConsumer<Integer, R> onReply;
-    private final Consumer<Set<Integer>> onDone;
     private final Set<Integer> remaining = new TreeSet<>();
     private final Set<Call> unansweredCalls = new HashSet<>();
-    private boolean isFinished;
+
+    /** Null once it has run, because timers keep the poll, and it may hold a module's binary. */
+    private @Nullable Consumer<Set<Integer>> onDone;
 
     Poll(
         PartitionRequest<R> request,
@@ -85,7 +89,7 @@ final class PartitionPoller {
     }
 
     boolean isRunning() {
-      return !isFinished && writer.isOpen();
+      return onDone != null && writer.isOpen();
     }
 
     void askEveryHost() {
@@ -109,8 +113,9 @@ final class PartitionPoller {
 
     void finish() {
       if (isRunning()) {
-        isFinished = true;
-        onDone.accept(remaining);
+        Consumer<Set<Integer>> callback = requireNonNull(onDone);
+        onDone = null;
+        callback.accept(remaining);
       }
     }
 

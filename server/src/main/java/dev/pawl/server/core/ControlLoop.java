@@ -94,6 +94,7 @@ final class ControlLoop implements NodeLoop {
   private boolean isPublishedAsCurrent;
   private long membershipRevision;
   private volatile boolean isCertificateExpired;
+  private volatile long cachedEntryBytes;
 
   ControlLoop(
       NodeSettings settings,
@@ -237,6 +238,11 @@ final class ControlLoop implements NodeLoop {
     return identities.getClusterId();
   }
 
+  /** Thread-safe. */
+  long getCachedEntryBytes() {
+    return cachedEntryBytes;
+  }
+
   CatalogCopy getCatalogCopy() {
     return catalogCopy;
   }
@@ -293,6 +299,7 @@ final class ControlLoop implements NodeLoop {
   public void endTurn() {
     timers.runDue();
     host.endTurn();
+    cachedEntryBytes = host.getCachedBytes();
     if (machine != null && machine.hasUncommittedProposals()) {
       machine.onCommitIndex(getCatalogStatus().commitIndex());
     }

@@ -125,8 +125,9 @@ public final class Node {
       case REBUILDS -> memory.getRebuildPool().getUsedAmount();
       default ->
           IntStream.range(1, partitionLoops.getLoopCount())
-              .mapToLong(index -> partitionLoops.getLoop(index).getUsedBytes(part))
-              .sum();
+                  .mapToLong(index -> partitionLoops.getLoop(index).getUsedBytes(part))
+                  .sum()
+              + (part == HeapUsage.Part.LOG_ENTRIES ? controlLoop.getCachedEntryBytes() : 0);
     };
   }
 
