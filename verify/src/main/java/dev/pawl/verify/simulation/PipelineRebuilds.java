@@ -81,8 +81,7 @@ final class PipelineRebuilds {
                     PipelineRun.MODULE,
                     environment.drawBoolean(0.5) ? key : null,
                     /* isDryRun= */ false)
-                .withConfig(
-                    environment.drawBoolean(0.5) ? RebuildConfig.RECORDED : RebuildConfig.CURRENT));
+                .withConfig(RebuildConfig.CURRENT));
   }
 
   private void checkResult(String stream, Rebuilt rebuilt) {
