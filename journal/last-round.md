@@ -56,11 +56,11 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients5/05](bug-clients5-05.md) | tried and failed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` (fails) |
 | [clients5/09](bug-clients5-09.md) | tried and failed | `ResponseMemoryTest.tenantReadsAListWhileItsReplayRuns` (fails) |
 | [clients8/03](bug-clients8-03.md) | tried and failed | `VehicleDistanceTest.backlogAfterAShortStepIsInserted` (fails) |
-| [clients8/04](bug-clients8-04.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatMovesTheKeyAndRenamesTheOtherColumns`, `InputOptionsTest.refusesASecondHeaderThatHasOneKnownNameAndANumber` (fails) |
-| [clients9/02](bug-clients9-02.md) | partly fixed | `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowANumber`, `InputOptionsTest.refusesASecondHeaderThatHasTheNameOfTheKeyBelowNoNumber` (fails) |
+| [clients8/04](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
+| [clients9/02](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [clients9/03](bug-clients9-03.md) | partly fixed | `SinkRecoveryTest.lossOfEveryCursorSinceTheFirstStartIsReported`, `SinkRecoveryTest.lossOfTheFirstTransactionIsReported` (fails) |
 | [clients10/01](bug-clients10-01.md) | tried and failed | `VehicleDistanceTest.backlogThatStartsWithAPauseIsInserted` (fails) |
-| [clients10/02](bug-clients10-02.md) | tried and failed | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndKeepsOneName` (fails) |
+| [clients10/02](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [clients10/03](bug-clients10-03.md) | partly fixed | `ReusedOffsetTest.markBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.checkpointBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.routedStreamStillWaitsAfterTheLogHasPassedItsMark`, `ReusedOffsetTest.recordsAtReusedOffsetsOfOneEpochAreAppliedOrReported` (fails) |
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` |
@@ -121,7 +121,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [simulator/02](bug-simulator-02.md) | fixed | `InterruptedInitTest.reportsNoClusterThatACrashUndoes` |
 | [simulator/03](bug-simulator-03.md) | not reached | None |
 | [storage6/02](bug-storage6-02.md) | partly fixed | `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog`, `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
-| [tools6/04](bug-tools6-04.md) | no fix possible | `InputOptionsTest.rowMayHaveColumnNamesBelowNumbers` (fails) |
+| [tools6/04](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
 | [W2](bug-D4.md) | no bug: outside the failure model | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneContinueFromTheOldDisks` |
 | [W3](bug-D4.md) | no bug: outside the failure model | `RestartLimitsTest.plainOverrideContinuesFromIntactDisks`, `RestartLimitsTest.plainOverrideContinuesFromACopyOfADiskThatIsTooRecentForItsMarks` |

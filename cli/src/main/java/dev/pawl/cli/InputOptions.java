@@ -84,6 +84,11 @@ final class InputOptions {
   private @Nullable Integer headerLine;
 
   @Option(
+      names = "--single-header",
+      description = "Sends a CSV row although one of its values is a column's name.")
+  private boolean hasSingleHeader;
+
+  @Option(
       names = "--encoding",
       paramLabel = "CHARSET",
       description =
@@ -199,6 +204,7 @@ final class InputOptions {
         new CsvOptions(
             delimiter,
             headerLine,
+            hasSingleHeader,
             allowsTotalRow,
             mayGrow,
             isVerbatim,

@@ -6,6 +6,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
 import dev.pawl.client.SendBuffer;
 import dev.pawl.client.SequencedSource;
+import dev.pawl.input.FileSequence;
 import dev.pawl.input.IncompleteRowException;
 import dev.pawl.input.InputRow;
 import dev.pawl.input.PrefetchingRowReader;
@@ -16,6 +17,7 @@ import dev.pawl.protocol.Sources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -34,8 +36,6 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init")
 final class SendCommand extends OneStreamCommand {
-  private static final long UNKNOWN_ROW_COUNT = -1;
-
   /** With more in flight, a node would refuse part of one tenant's queue, to be sent again. */
   private static final long BUFFER_BYTES = 32 << 20;
 
@@ -44,8 +44,9 @@ final class SendCommand extends OneStreamCommand {
       required = true,
       paramLabel = "FILE|-",
       description =
-          "A file is checked before anything is sent; standard input is sent as it arrives.")
-  private Path file;
+          "A file is checked before anything is sent; standard input is sent as it arrives."
+              + " Several are sent in order, each with its own header.")
+  private List<Path> files;
 
   @Option(
       names = "--source",
@@ -96,6 +97,8 @@ final class SendCommand extends OneStreamCommand {
           "--timeout must be at most %ds, but is %ds"
               .formatted(
                   ProducerOptions.MAX_DELIVERY_TIMEOUT.toSeconds(), getTimeout().toSeconds()));
+    } else if (files.stream().filter(InputOptions::isStandardInput).count() > 1) {
+      throw createUsageError("--file names standard input twice");
     } else if (sourceName != null && sourceName.isEmpty()) {
       throw createUsageError("--source must not be empty");
     } else if (input.hasEpochWithoutSequence()) {
@@ -110,10 +113,14 @@ final class SendCommand extends OneStreamCommand {
   void run(PawlClient client, Printer printer) throws IOException {
     int streamId = name.find(client).id();
     input.setExpectedStream(name);
-    boolean isRereadable = !InputOptions.isStandardInput(file) && Files.isRegularFile(file);
-    long rowCount = isRereadable ? validateFile() : UNKNOWN_ROW_COUNT;
-    String total = rowCount == UNKNOWN_ROW_COUNT ? "" : " of %,d".formatted(rowCount);
-    SendTracker tracker = new SendTracker(messagesPerSecond, sourceName != null);
+    boolean isRereadable = files.stream().noneMatch(SendCommand::isPipe);
+    long rowCount = 0;
+    for (Path file : files) {
+      rowCount += isPipe(file) ? 0 : validateFile(file);
+    }
+    String total = isRereadable ? " of %,d".formatted(rowCount) : "";
+    FileSequence sequence = new FileSequence(files);
+    SendTracker tracker = new SendTracker(messagesPerSecond, sourceName != null, sequence);
     boolean isResumable = isResumable();
     ProducerOptions options =
         ProducerOptions.DEFAULT
@@ -131,7 +138,7 @@ final class SendCommand extends OneStreamCommand {
                     "%,d%s messages acknowledged"
                         .formatted(tracker.getAcknowledgedCount(), total));
         Producer producer = client.createProducer(options);
-        RowReader reader = openForSending(isRereadable);
+        RowReader reader = openForSending(sequence, isRereadable);
         PacedBuffer buffer = new PacedBuffer(producer, tracker, /* mayHoldRows= */ isRereadable)) {
       if (sourceName == null) {
         SequencedSource sequenced = producer.createSequencedSource();
@@ -160,7 +167,7 @@ final class SendCommand extends OneStreamCommand {
           if (e.getCode() != ErrorCode.SOURCE_MISMATCH || !isRereadable || tracker.hasStarted()) {
             throw e;
           }
-          resumeVerbatim(send, tracker, e);
+          resumeVerbatim(sequence, send, tracker, e);
         }
       }
     } catch (IncompleteRowException e) {
@@ -188,9 +195,11 @@ final class SendCommand extends OneStreamCommand {
    * Release 0.1.0 kept the spaces around CSV values. A source that it started continues so, because
    * its marks and its instances have those keys.
    */
-  private void resumeVerbatim(ResumableSend send, SendTracker tracker, PawlException mismatch)
+  private void resumeVerbatim(
+      FileSequence sequence, ResumableSend send, SendTracker tracker, PawlException mismatch)
       throws IOException {
-    try (RowReader reader = input.open(file, mayGrow(), /* isVerbatim= */ true)) {
+    try (RowReader reader =
+        sequence.openReader(file -> input.open(file, mayGrow(), /* isVerbatim= */ true))) {
       send.sendAll(reader);
     } catch (PawlException e) {
       throw tracker.hasStarted() ? e : mismatch;
@@ -206,13 +215,20 @@ final class SendCommand extends OneStreamCommand {
     return sourceName != null || input.hasSequences();
   }
 
-  private RowReader openInput() throws IOException {
-    return input.open(file, mayGrow());
+  /** A missing file and a directory are none, so that they fail before anything is sent. */
+  private static boolean isPipe(Path file) {
+    return InputOptions.isStandardInput(file)
+        || (Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file));
   }
 
-  private RowReader openForSending(boolean isRereadable) throws IOException {
-    RowReader reader = openInput();
+  private RowReader openReportingTitles(Path file) throws IOException {
+    RowReader reader = input.open(file, mayGrow());
     InputOptions.reportTitles(reader, getErr());
+    return reader;
+  }
+
+  private RowReader openForSending(FileSequence sequence, boolean isRereadable) throws IOException {
+    RowReader reader = sequence.openReader(this::openReportingTitles);
     return isRereadable ? new PrefetchingRowReader(reader) : reader;
   }
 
@@ -225,7 +241,7 @@ final class SendCommand extends OneStreamCommand {
   }
 
   /** Reads the whole file, so that a bad line leaves nothing half sent. Returns its row count. */
-  private long validateFile() throws IOException {
+  private long validateFile(Path file) throws IOException {
     boolean needsRowCheck = sourceName != null && input.hasEnvelopes();
     OptionalLong parallelCount =
         needsRowCheck ? OptionalLong.empty() : input.tryValidateInParallel(file, mayGrow());
@@ -234,7 +250,7 @@ final class SendCommand extends OneStreamCommand {
     }
     AtomicLong rowCount = new AtomicLong();
     try (var _ = Progress.start(getErr(), () -> "%,d rows checked".formatted(rowCount.get()));
-        RowReader reader = openInput()) {
+        RowReader reader = input.open(file, mayGrow())) {
       for (InputRow row; (row = reader.readRow()) != null; ) {
         if (needsRowCheck) {
           ResumableSend.requireNoSequence(row);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.pawl.client.SendCallback;
 import dev.pawl.client.SendStatus;
+import dev.pawl.input.FileSequence;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
@@ -30,6 +31,7 @@ final class SendTracker implements SendCallback {
 
   private final double intervalNanos;
   private final boolean hasNamedSource;
+  private final FileSequence files;
   private final long startNanos = System.nanoTime();
   private final AtomicLongArray countsByStatus = new AtomicLongArray(SendStatus.values().length);
   private volatile @Nullable LineFailure firstFailure;
@@ -49,7 +51,8 @@ final class SendTracker implements SendCallback {
   private long sampleStartCount;
   private long previousSampleCount;
 
-  SendTracker(double messagesPerSecond, boolean hasNamedSource) {
+  SendTracker(double messagesPerSecond, boolean hasNamedSource, FileSequence files) {
+    this.files = files;
     this.hasNamedSource = hasNamedSource;
     intervalNanos = SECONDS.toNanos(1) / messagesPerSecond;
   }
@@ -134,9 +137,9 @@ final class SendTracker implements SendCallback {
     if (first != null) {
       throw new PawlException(
           getCount(SendStatus.UNKNOWN) > 0 ? ErrorCode.OUTCOME_UNKNOWN : first.failure().code(),
-          "line %d: %s\nSending stopped, with %,d messages rejected and %,d of unknown outcome. %s"
+          "%s: %s\nSending stopped, with %,d messages rejected and %,d of unknown outcome. %s"
               .formatted(
-                  first.lineNumber(),
+                  files.describeLine(first.lineNumber()),
                   first.failure().message(),
                   getCount(SendStatus.REJECTED),
                   getCount(SendStatus.UNKNOWN),
@@ -146,9 +149,11 @@ final class SendTracker implements SendCallback {
     if (expiry != null) {
       throw new PawlException(
           expiry.failure().code(),
-          "line %d: %s\n%,d messages were rejected for their sequences, and all others are acknowledged."
+          "%s: %s\n%,d messages were rejected for their sequences, and all others are acknowledged."
               .formatted(
-                  expiry.lineNumber(), expiry.failure().message(), getCount(SendStatus.REJECTED)));
+                  files.describeLine(expiry.lineNumber()),
+                  expiry.failure().message(),
+                  getCount(SendStatus.REJECTED)));
     }
   }
 

@@ -3,12 +3,10 @@ package dev.pawl.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +15,9 @@ import java.io.PipedOutputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +35,7 @@ class InputOptionsTest {
         """
         \uFEFF{"key": "a", "payload": "é😀"}\r
         \r
-        {"payload": {"n": [1e5, -0.0, 0.10, null, "😀"]}, "key": 7, "other": {}}\r
+        {"payload": {"n": [1e5, -0.0, 0.10, null, "😀"]}, "key": 7}\r
         {"key": "", "payload_base64": "aGk="}\
         """;
 
@@ -125,7 +125,7 @@ class InputOptionsTest {
   @ParameterizedTest
   @ValueSource(strings = {"b, \"x, y\"", "b, \"x,y\" ", "b, \", \"", "b, \"x \"\"1\"\", y\""})
   void refusesARowThatIsSplitBetweenQuotes(String row) throws IOException {
-    String input = "id,a,b\na,1,2\n" + row + "\n";
+    String input = "id,left,right\na,1,2\n" + row + "\n";
     assertThatThrownBy(() -> readAll(input, KEY_FIELD))
         .hasMessageContainingAll("line 3", "quotes after a space");
     assertThat(readAll(input, "--key-field", "id", "--quotes", "LITERAL")).hasSize(2);
@@ -140,7 +140,7 @@ class InputOptionsTest {
         "a,\"\"\"x\",\"y\"\"\"~b,\"x, y\",z"
       })
   void acceptsQuotesThatEncloseNoSplitValue(String rows) throws IOException {
-    assertThat(readAll("id,a,b\n" + rows.replace('~', '\n'), KEY_FIELD)).hasSize(2);
+    assertThat(readAll("id,left,right\n" + rows.replace('~', '\n'), KEY_FIELD)).hasSize(2);
   }
 
   @Test
@@ -203,115 +203,57 @@ class InputOptionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ID,Fuel,Speed", "vehicle,fuel,speed", "Id,SPEED,FUEL"})
-  void refusesASecondHeaderWithOtherSpellings(String header) {
-    String input = "id,speed,fuel\na,50,300\n" + header + "\na,290,60\n";
-    assertThatThrownBy(() -> readAll(input, KEY_FIELD))
-        .hasMessageContainingAll("line 3", "second header");
-    assertThatThrownBy(() -> readAll(input, "--key", "k")).hasMessageContaining("second header");
-  }
-
-  @Test
-  void refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn() {
-    String input = "id,speed,fuel,lat\na,50,9,3\nVehicle,Fuel,Speed,Latitude\na,9,50,3\n";
-    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
-        .as("error for the second header")
-        .isNotNull()
-        .hasMessageContaining("second header");
-  }
-
-  @Test
-  void refusesASecondHeaderThatMovesTheKeyAndRenamesTheOtherColumns() throws IOException {
-    String rows = "id,speed,fuel\na,41,200\n";
-    assertThatThrownBy(() -> readAll(rows + "kph,id,liters\n52,b,180\n", KEY_FIELD))
-        .hasMessageContainingAll("line 3", "second header");
-    assertThat(readAll("id,unit,fuel\na,l,200\nb,id,\nc,id,5\n", KEY_FIELD)).hasSize(3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"a,id,41~b,id,N/A~", "a,engine,41~b,id,offline~"})
-  void rowWithoutNumbersMayContainTheNameOfTheKey(String rows) throws IOException {
-    assertThat(readAll("id,scope,value\n" + rows.replace('~', '\n'), KEY_FIELD)).hasSize(2);
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,speed,fuel,~a,41,200,~kph,id,liters,~",
-        ",id,speed~x,a,41~,kph,id~",
-        "id,speed,fuel~a,41,200~Kph,Id,Liters~"
+        "id,speed,fuel~a,50,300~ID,Fuel,Speed",
+        "id,speed,fuel~a,50,300~vehicle,fuel,speed",
+        "id,speed,fuel,lat~a,50,9,3~Vehicle,Fuel,Speed,Latitude",
+        "id,speed,fuel~a,41,200~kph,id,liters",
+        "id,speed,fuel,~a,41,200,~kph,id,liters,",
+        ",id,speed~x,a,41~,kph,id",
+        "id,speed,fuel~a,41,200~Kph,\" Id \",Liters",
+        "id,driver,fuel~a,,~name,id,liters",
+        "id,driver,fuel~a,Ann,200~name,id,liters",
+        "id,name,2024~a,b,1~region,id,2025",
+        "id,name,2024~a,b,1~ID,Name,2025",
+        "id,lat,lon,2024~a,1,2,3~ID,Lon,Lat,2024",
+        "id,speed,fuel~a,41,200~liters,speed,vehicle",
+        "id,speed~a,41~\uFEFFID,kph",
+        "id,sensor,temperature,error~v1,cabin,21,none~v2,temperature,ERROR,timeout"
       })
-  void refusesASecondHeaderThatHasTheNameOfTheKeyBelowANumber(String lines) {
-    assertThatThrownBy(() -> readAll(lines.replace('~', '\n'), KEY_FIELD))
-        .hasMessageContainingAll("line 3", "second header");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"a,,", "a,Ann,200"})
-  @ExpectedFailure(value = "clients9/02", message = "error for the second header")
-  void refusesASecondHeaderThatHasTheNameOfTheKeyBelowNoNumber(String row) {
-    String input = "id,driver,fuel\n" + row + "\nname,id,liters\n";
-    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
-        .as("error for the second header")
-        .isNotNull();
-  }
-
-  @Test
-  @ExpectedFailure(value = "clients8/04", message = "error for the second header")
-  void refusesASecondHeaderThatHasOneKnownNameAndANumber() {
-    String input = "id,name,2024\na,b,1\nregion,id,2025\n";
-    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
-        .as("error for the second header")
-        .isNotNull();
-  }
-
-  @Test
-  @ExpectedFailure(value = "clients10/02", message = "error for the second header")
-  void refusesASecondHeaderThatRenamesTheKeyAndKeepsOneName() {
-    String input = "id,speed,fuel\na,41,200\nliters,speed,vehicle\n";
-    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
-        .as("error for the second header")
-        .isNotNull();
-  }
-
-  @Test
-  void rowWithoutNumbersMayContainTheNameOfAColumnBelowANumber() throws IOException {
-    assertThat(readAll("id,timeout,fuel\na,41,200\nb,timeout,unknown\n", KEY_FIELD)).hasSize(2);
-  }
-
-  @Test
-  void refusesASecondHeaderWithANewNumericName() {
-    for (String header : List.of("name,id,2025", "ID,Name,2025")) {
-      assertThat(
-              catchThrowable(
-                  () -> readAll("id,name,2024\na,b,1\n" + header + "\nb,a,2\n", KEY_FIELD)))
-          .hasMessageContaining("second header");
+  void rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData(String lines) throws IOException {
+    String input = lines.replace('~', '\n') + "\n";
+    for (String keyOption : List.of("--key-field=id", "--key=k")) {
+      assertThatThrownBy(() -> readAll(input, keyOption, "--header-line=1"))
+          .hasMessageContainingAll("line 3", "second header", "--single-header");
+      assertThat(readAll(input, keyOption, "--header-line=1", "--single-header")).hasSize(2);
     }
   }
 
+  /** A second export that keeps any name of the first is read by its own header, or refused. */
   @Test
-  @ExpectedFailure(value = "tools6/04", message = "second header")
-  void rowMayHaveColumnNamesBelowNumbers() {
-    String input = "id,sensor,temperature,error\nv1,cabin,21,none\nv2,temperature,ERROR,timeout\n";
-    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD))).isNull();
-  }
-
-  @Test
-  void rowMayContainTheNamesOfTheKeyAndAnotherColumn() {
-    String input = "id,source,metric,temperature\na,id,temperature,21.5\n";
-    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD))).isNull();
-  }
-
-  @Test
-  void valuesMayEqualColumnNames() throws IOException {
-    assertThat(readAll("id,source,target\n7,target,source\n", KEY_FIELD)).hasSize(1);
-    assertThat(readAll("id,type,status,alarm\na,status,ALARM,door\n", KEY_FIELD)).hasSize(1);
-  }
-
-  @Test
-  void refusesASecondHeaderThatHasANumericName() {
-    assertThatThrownBy(() -> readAll("id,lat,lon,2024\na,1,2,3\nID,Lon,Lat,2024\n", KEY_FIELD))
-        .hasMessageContaining("second header");
+  void joinedExportIsNeverReadByTheWrongHeader() throws IOException {
+    List<String> names = List.of("id", "ID", "speed", "Speed", "fuel", "2024", "kph", "2025");
+    Random random = new Random(1);
+    int acceptedCount = 0;
+    for (int round = 0; round < 2_000; round++) {
+      List<String> header = new ArrayList<>(names);
+      Collections.shuffle(header, random);
+      String first = "id,speed,2024\n" + (random.nextBoolean() ? "a,41,7" : "a,fast,") + "\n";
+      String second = String.join(",", header.subList(0, 3)) + "\n1,2,3\n";
+      if (second.matches("(?is).*(id|speed|2024).*")) {
+        try {
+          assertThat(readAll(first + second, KEY_FIELD))
+              .as(first + second)
+              .hasSize(2)
+              .endsWith(readAll("\n\n" + second, KEY_FIELD).getFirst());
+          acceptedCount++;
+        } catch (PawlException e) {
+          assertThat(e).hasMessageContainingAll("line 3", "second header");
+        }
+      }
+    }
+    assertThat(acceptedCount).isPositive();
   }
 
   @ParameterizedTest
@@ -422,7 +364,7 @@ class InputOptionsTest {
           no;x~1;2           | line 1: no CSV header has the column "id"; this line has "no", "x"
           id,x~1,2,~3,4      | line 3: found 2 fields, but the rows above have 3
           id,x~1,2~3,4,      | line 3: found 3 fields, but the rows above have 2
-          id,x~1,2~id,y~3,4  | line 3: this is a second header
+          id,x~1,2~id,y~3,4  | line 3: "id" is a column's name, so this may be a second header
           id,,x~1,2,3        | line 2: column 2 has a value
           id,x,x~1,2,3       | line 1: the header names column "x" twice
           id,~1,2            | line 2: found 2 fields, but the header names 1

@@ -257,4 +257,33 @@ class SendFilesTest extends ClientCommandsTestBase {
     };
     return run(concatenate(arguments, options));
   }
+
+  @Test
+  void sendsSeveralFilesInOrderEachWithItsOwnHeader() throws IOException {
+    String first = "--file=" + writeFile("first.csv", "id,speed\na,41\n");
+    String second = "--file=" + writeFile("second.csv", "Export\nkph;id\n52;a\n");
+    String third = "--file=" + writeFile("third.jsonl", "{\"id\":\"a\"}\n");
+    String[] send = {"send", stream, "--key-field=id", "--source=trips", "--json"};
+
+    assertThat(run(concatenate(send, first)).parseColumn("applied_count")).containsExactly("1");
+    assertThat(run(concatenate(send, first, second, third)).parseColumn("applied_count"))
+        .containsExactly("2");
+    assertThat(run(concatenate(send, first, second, third)).parseColumn("applied_count"))
+        .containsExactly("0");
+    run(concatenate(send, first, third, second)).assertFailure("SOURCE_MISMATCH");
+    assertThat(getState("a"))
+        .isEqualTo("{\"id\":\"a\",\"speed\":\"41\"}{\"kph\":\"52\",\"id\":\"a\"}{\"id\":\"a\"}");
+  }
+
+  @Test
+  void badOrMissingLaterFileLeavesNothingSent() throws IOException {
+    String[] send = {
+      "send", stream, "--key-field=id", "--file=" + writeFile("first.csv", "id,speed\na,41\n")
+    };
+
+    run(concatenate(send, "--file=" + writeFile("second.csv", "id,speed\na,1\nb\n")))
+        .assertFailure("second.csv: line 3");
+    run(concatenate(send, "--file=missing.csv")).assertFailure("missing.csv");
+    assertThat(run("instance", "list", module, "--json").parseRows()).isEmpty();
+  }
 }

@@ -1,7 +1,5 @@
 package dev.pawl.input;
 
-import static java.util.function.Predicate.not;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -12,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that one header names, and how a record below it becomes a message. */
@@ -24,6 +21,7 @@ final class CsvColumns {
 
   private final KeySource keySource;
   private final RowBuilder builder;
+  private final boolean hasSingleHeader;
   private final Set<String> distinctNames = new HashSet<>();
   private final Set<String> namesIgnoringCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -47,6 +45,7 @@ final class CsvColumns {
   CsvColumns(List<String> header, KeySource keySource, CsvOptions options, RowBuilder builder) {
     this.keySource = keySource;
     this.builder = builder;
+    hasSingleHeader = options.hasSingleHeader();
     for (String name : header) {
       if (!name.isEmpty() && !distinctNames.add(builder.checkText(name))) {
         throw builder.createError("the header names column \"" + name + "\" twice");
@@ -94,51 +93,27 @@ final class CsvColumns {
 
   /**
    * Returns whether {@code record} is a header with the same names, in any order, as where two
-   * exports were joined. It fails on a header with other names.
+   * exports were joined. CSV does not mark a header, so this fails on any other record that has a
+   * column's name, unless the input is declared to have no other header.
    */
-  boolean isRepeatedHeader(CsvRecord record, @Nullable CsvRecord previousRow) {
+  boolean isRepeatedHeader(CsvRecord record) {
     if (!record.getField(0).startsWith(BYTE_ORDER_MARK)
-        && record.getFields().stream().noneMatch(namesIgnoringCase::contains)) {
+        && record.getFields().stream().map(String::strip).noneMatch(namesIgnoringCase::contains)) {
       return false;
     }
-    Set<String> otherNames = new HashSet<>(getNames(record));
-    otherNames.remove("");
-    if (otherNames.equals(distinctNames)) {
+    List<String> fields = getNames(record);
+    fields.removeIf(String::isEmpty);
+    if (distinctNames.equals(new HashSet<>(fields))) {
       return true;
     }
-    if (isOtherHeader(getNames(record), previousRow)) {
+    String name = fields.stream().filter(namesIgnoringCase::contains).findFirst().orElse(null);
+    if (name != null && !hasSingleHeader) {
       throw builder.createError(
-          "this is a second header, with other columns than the first; send each part by itself");
+          ("\"%s\" is a column's name, so this may be a second header; give each export its own"
+                  + " --file, or pass --single-header if this is data")
+              .formatted(name));
     }
     return false;
-  }
-
-  /** CSV does not mark a header. One repeats names, and has no numbers where the rows do. */
-  private boolean isOtherHeader(List<String> fields, @Nullable CsvRecord previousRow) {
-    if (fields.indexOf(anchorName) == anchorIndex) {
-      return true;
-    }
-    long similarCount = fields.stream().distinct().filter(namesIgnoringCase::contains).count();
-    boolean hasSeveralNames = similarCount >= Math.min(2, distinctNames.size());
-    boolean hasNameBelowNumber =
-        previousRow != null
-            && IntStream.range(0, Math.min(fields.size(), previousRow.getFieldCount()))
-                .filter(index -> namesIgnoringCase.contains(fields.get(index)))
-                .anyMatch(index -> CsvHeaderFinder.isNumber(previousRow.getField(index)));
-    boolean hasAnchorName = fields.stream().anyMatch(anchorName::equalsIgnoreCase);
-    if (fields.stream().filter(not(distinctNames::contains)).anyMatch(CsvHeaderFinder::isNumber)) {
-      boolean hasNoOtherText =
-          fields.stream()
-              .filter(not(namesIgnoringCase::contains))
-              .allMatch(CsvHeaderFinder::isNumber);
-      boolean hasNumericName = distinctNames.stream().anyMatch(CsvHeaderFinder::isNumber);
-      return hasSeveralNames
-          && hasAnchorName
-          && (hasNameBelowNumber || hasNoOtherText || hasNumericName);
-    }
-    return hasSeveralNames
-        ? hasAnchorName || hasNameBelowNumber || similarCount >= distinctNames.size() - 1
-        : hasAnchorName && hasNameBelowNumber;
   }
 
   InputRow createRow(CsvRecord record) throws IOException {

@@ -214,11 +214,7 @@ final class CsvHeaderFinder {
   }
 
   private static boolean hasNumber(Candidate candidate) {
-    return candidate.fields().stream().anyMatch(CsvHeaderFinder::isNumber);
-  }
-
-  static boolean isNumber(String field) {
-    return NUMBER.matcher(field).matches();
+    return candidate.fields().stream().anyMatch(NUMBER.asMatchPredicate());
   }
 
   private Candidate findIgnoringCase(String keyField, List<Candidate> candidates) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delimiter null for the one that the header has
  * @param headerLine the header's line number, or null to find the header
+ * @param hasSingleHeader whether a row is data although it has some of the columns' names
  * @param allowsTotalRow whether a last row that starts with a label such as "Total" is data
  * @param mayGrow whether a last row with no line break may be incomplete
  * @param isVerbatim whether values keep their spaces and a repeated header is a row, as in the
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record CsvOptions(
     @Nullable Character delimiter,
     @Nullable Integer headerLine,
+    boolean hasSingleHeader,
     boolean allowsTotalRow,
     boolean mayGrow,
     boolean isVerbatim,

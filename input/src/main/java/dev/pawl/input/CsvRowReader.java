@@ -74,7 +74,7 @@ public final class CsvRowReader implements RowReader {
       } else if (options.isVerbatim()) {
         InputRow row = createRow(record);
         return CsvColumns.getNames(record).equals(headerNames) ? row.toHeader() : row;
-      } else if (!requireNonNull(columns).isRepeatedHeader(record, lastRow)) {
+      } else if (!requireNonNull(columns).isRepeatedHeader(record)) {
         lastRow = record;
         return createRow(record);
       }
@@ -106,7 +106,7 @@ public final class CsvRowReader implements RowReader {
   private void requireNoRepeatedTitle() {
     if (lastTitle != null && lastRow != null && countValues(lastRow) <= countValues(lastTitle)) {
       throw builder.createError(
-          "line %d looks like the title of this second header; send each part by itself"
+          "line %d looks like the title of this second header; give each export its own --file"
               .formatted(lastRow.getStartingLineNumber()));
     }
   }

@@ -31,6 +31,18 @@ public record InputRow(
     return new InputRow(lineNumber, sequence, key, payload, true);
   }
 
+  InputRow withLineOffset(long offset) {
+    return new InputRow(
+        lineNumber + offset,
+        sequence + offset,
+        key,
+        payload,
+        isHeader,
+        sequenceEpoch,
+        messageSequence,
+        stream);
+  }
+
   public Message toMessage() {
     return Message.of(key, payload);
   }

@@ -47,7 +47,7 @@ class ParallelValidationTest {
   }
 
   private OptionalLong validateCsv(String text) throws IOException {
-    CsvOptions options = new CsvOptions(null, null, false, false, false, null, null, null);
+    CsvOptions options = new CsvOptions(null, null, false, false, false, false, null, null, null);
     return validate(
         text,
         input ->
