@@ -105,7 +105,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [kafka6/01](bug-kafka6-01.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
 | [kafka9/03](bug-kafka9-03.md) | partly fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `StreamBindingsTest.idleStreamIsBoundAfterAnUpgradeWithAnyNumberOfNames` (fails) |
 | [known/01](bug-known-01.md) | no bug: outside the failure model | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWithNoWitnessContinueAsAfterAPowerLoss` |
-| [known/08](bug-known-08.md) | no fix possible | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
+| [known/08](bug-known-08.md) | [fixed in 0.3.0](accepted-time.md) | `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace`, `ClockJumpTest` |
 | [known/09](bug-known-09.md) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer`, `ReusedSequencesTest` |
 | [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
 | [leads5/09](bug-leads5-09.md) | no bug: outside the failure model | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers`, `OldDiskTest.diskAndConfigurationFromBeforeTheClusterGrewRestartAClusterOfOne` |

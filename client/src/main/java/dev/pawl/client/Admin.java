@@ -38,6 +38,7 @@ import dev.pawl.protocol.Etag;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
@@ -129,6 +130,14 @@ public final class Admin {
     this.client = client;
     this.sharedChangeId = sharedChangeId;
     listings = new Listings(client);
+  }
+
+  /**
+   * Makes the nodes follow a forward jump of their clocks, and returns the ids of those that
+   * ignored one. It cannot be undone: timers that the jump makes due fire.
+   */
+  public List<Integer> acceptTime() {
+    return PawlClient.await(client.callAnyNode(new AcceptTime())).nodeIds();
   }
 
   /** Returns a new id for {@link #withChangeId}, as URL-safe text. */

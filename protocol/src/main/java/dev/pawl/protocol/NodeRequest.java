@@ -210,4 +210,15 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   record ProposeNodeAddress(int nodeId, String address) implements NodeRequest<MissingAddresses> {}
 
   record MissingAddresses(List<Integer> nodeIds) {}
+
+  /** Makes every running node follow the forward jump of its clock, if it ignores one. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record AcceptTime() implements NodeRequest<AcceptedTime> {}
+
+  /** {@code nodeIds} are those that ignored a jump until this request. */
+  record AcceptedTime(List<Integer> nodeIds) {}
+
+  /** Passes an {@link AcceptTime} to a node that has reported a jump, and so understands it. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record AcceptClockJump() implements NodeRequest<Done> {}
 }

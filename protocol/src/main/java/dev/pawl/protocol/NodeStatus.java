@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * @param historyCopyCount the replicas that may still lack history that their peers have
  * @param stuckGroupIds the partitions that it leads, or has just handed over, in which messages
  *     time out and none is applied
+ * @param epochMillis see {@link Clock#getEpochMillis}
+ * @param ignoredJumpMillis see {@link Clock#getIgnoredJumpMillis}
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -80,7 +82,9 @@ public record NodeStatus(
     boolean isStopping,
     List<Integer> skewedClockNodeIds,
     int historyCopyCount,
-    List<Integer> stuckGroupIds) {
+    List<Integer> stuckGroupIds,
+    long epochMillis,
+    long ignoredJumpMillis) {
   public static final long NO_CLUSTER = 0;
 
   public ProcessSample toProcessSample() {

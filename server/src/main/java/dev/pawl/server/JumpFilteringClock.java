@@ -3,16 +3,31 @@ package dev.pawl.server;
 import dev.pawl.protocol.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows a forward jump of the wall clock only once it has lasted, and counts on the monotonic
- * clock until then. Recorded time never decreases, so a wrong jump could not be undone.
- * Thread-safe.
+ * Follows a forward jump of the wall clock only once an operator or a peer has confirmed it, and
+ * counts on the monotonic clock until then. Recorded time never decreases, so following a wrong
+ * jump could not be undone, whereas ignoring a right one can. Thread-safe.
  */
-final class JumpFilteringClock implements Clock {
-  static final long CONFIRMATION_MILLIS = TimeUnit.MINUTES.toMillis(10);
+public final class JumpFilteringClock implements Clock {
+  /** For this long after a backward jump, its correction is no forward jump. */
+  static final long CORRECTION_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  /** Exceeds the time in which a rebooted peer learns that its cluster ignores a jump. */
+  static final long PEER_CONFIRMATION_MILLIS = 15_000;
+
+  private static final long MAX_CONFIRMATION_GAP_MILLIS = 3_000;
+
+  /**
+   * What a later process needs to continue the time, if the machine has not rebooted.
+   *
+   * @param offsetMillis the accepted wall clock minus the monotonic clock
+   * @param suspendedMillis for how long the monotonic clock had stood still
+   */
+  public record Anchor(long offsetMillis, long suspendedMillis) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(JumpFilteringClock.class);
   private static final long MAX_STEP_MILLIS = 5_000;
@@ -23,7 +38,7 @@ final class JumpFilteringClock implements Clock {
   /**
    * An offset is the wall clock minus the monotonic clock.
    *
-   * @param deadlineMillis the monotonic time at which the observed offset is accepted
+   * @param deadlineMillis the monotonic time at which a lower observed offset is accepted
    */
   private record Offsets(long acceptedMillis, long observedMillis, long deadlineMillis) {
     boolean isAhead() {
@@ -34,17 +49,34 @@ final class JumpFilteringClock implements Clock {
   private final Clock source;
   private final LongSupplier suspendedMillisSource;
   private volatile Offsets offsets;
+  private volatile boolean isProvisional;
   private long suspendedMillis;
+
+  // The monotonic times of the first and the last in a series of peers' confirmations.
+  private long firstConfirmationMillis;
+  private @Nullable Long lastConfirmationMillis;
 
   /**
    * {@code suspendedMillisSource} gives the total time in which the monotonic clock stood still.
+   * Without an {@code anchor}, the wall clock is accepted provisionally.
    */
-  JumpFilteringClock(Clock source, LongSupplier suspendedMillisSource) {
+  public JumpFilteringClock(
+      Clock source, LongSupplier suspendedMillisSource, @Nullable Anchor anchor) {
     this.source = source;
     this.suspendedMillisSource = suspendedMillisSource;
     suspendedMillis = suspendedMillisSource.getAsLong();
-    long offsetMillis = measureOffsetMillis();
+    isProvisional = anchor == null;
+    long offsetMillis =
+        anchor == null
+            ? measureOffsetMillis()
+            : anchor.offsetMillis() + Math.max(0, suspendedMillis - anchor.suspendedMillis());
     offsets = new Offsets(offsetMillis, offsetMillis, NO_DEADLINE);
+  }
+
+  /** Returns null while the time is provisional. */
+  synchronized @Nullable Anchor findAnchor() {
+    updateOffsets();
+    return isProvisional ? null : new Anchor(offsets.acceptedMillis(), suspendedMillis);
   }
 
   @Override
@@ -71,19 +103,69 @@ final class JumpFilteringClock implements Clock {
     }
   }
 
-  /** A jump from behind a peer's time to near it is a correction. */
   @Override
-  public void onPeerTime(long epochMillis) {
-    if (offsets.isAhead() && epochMillis - getEpochMillis() > MAX_STEP_MILLIS) {
-      acceptCorrection(epochMillis);
+  public synchronized long getIgnoredJumpMillis() {
+    updateOffsets();
+    return offsets.isAhead() ? offsets.observedMillis() - offsets.acceptedMillis() : 0;
+  }
+
+  @Override
+  public synchronized void acceptJump() {
+    long jumpMillis = getIgnoredJumpMillis();
+    if (jumpMillis > 0) {
+      LOG.info("This node follows its clock's jump of {} ms", jumpMillis);
+      offsets = new Offsets(offsets.observedMillis(), offsets.observedMillis(), NO_DEADLINE);
     }
   }
 
-  private synchronized void acceptCorrection(long peerMillis) {
-    long observedMillis = measureOffsetMillis();
-    // The peer may still ignore a correction of its own.
-    if (Math.abs(getMonotonicMillis() + observedMillis - peerMillis) <= MAX_PEER_ERROR_MILLIS) {
-      offsets = new Offsets(observedMillis, observedMillis, NO_DEADLINE);
+  @Override
+  public boolean isProvisional() {
+    return isProvisional;
+  }
+
+  @Override
+  public void confirmTime() {
+    isProvisional = false;
+  }
+
+  /**
+   * A peer that is behind because its clock is slow, and not because of a jump, changes nothing.
+   */
+  @Override
+  public synchronized void onPeerJump(long epochMillis, long ignoredJumpMillis) {
+    if (isProvisional
+        && getEpochMillis() - epochMillis > MAX_STEP_MILLIS
+        && isNearWallClock(epochMillis + ignoredJumpMillis)) {
+      long acceptedMillis = epochMillis - getMonotonicMillis();
+      offsets = new Offsets(acceptedMillis, acceptedMillis, NO_DEADLINE);
+      isProvisional = false;
+    }
+  }
+
+  /** A jump from behind a peer's time to near it is a correction. */
+  @Override
+  public void onPeerTime(long epochMillis) {
+    // The peer may still ignore a correction of its own, so its time need only be near.
+    if (offsets.isAhead()
+        && epochMillis - getEpochMillis() > MAX_STEP_MILLIS
+        && isNearWallClock(epochMillis)) {
+      addConfirmation();
+    }
+  }
+
+  private boolean isNearWallClock(long epochMillis) {
+    return Math.abs(source.getEpochMillis() - epochMillis) <= MAX_PEER_ERROR_MILLIS;
+  }
+
+  private synchronized void addConfirmation() {
+    long nowMillis = getMonotonicMillis();
+    if (lastConfirmationMillis == null
+        || nowMillis - lastConfirmationMillis > MAX_CONFIRMATION_GAP_MILLIS) {
+      firstConfirmationMillis = nowMillis;
+    }
+    lastConfirmationMillis = nowMillis;
+    if (nowMillis - firstConfirmationMillis >= PEER_CONFIRMATION_MILLIS) {
+      acceptJump();
     }
   }
 
@@ -92,24 +174,24 @@ final class JumpFilteringClock implements Clock {
     long previousSuspendedMillis = suspendedMillis;
     suspendedMillis = suspendedMillisSource.getAsLong();
     long acceptedMillis = offsets.acceptedMillis() + suspendedMillis - previousSuspendedMillis;
-    boolean isNewJump =
-        offsets.deadlineMillis() == NO_DEADLINE
-            || Math.abs(observedMillis - offsets.observedMillis()) > MAX_STEP_MILLIS;
-    long deadlineMillis =
-        isNewJump ? getMonotonicMillis() + CONFIRMATION_MILLIS : offsets.deadlineMillis();
-    if (Math.abs(observedMillis - acceptedMillis) <= MAX_STEP_MILLIS
-        || getMonotonicMillis() >= deadlineMillis) {
-      offsets = new Offsets(observedMillis, observedMillis, NO_DEADLINE);
+    boolean isNewJump = Math.abs(observedMillis - offsets.observedMillis()) > MAX_STEP_MILLIS;
+    if (observedMillis - acceptedMillis > MAX_STEP_MILLIS) {
+      if (isNewJump || !offsets.isAhead()) {
+        LOG.warn(
+            "The clock has jumped {} ms ahead. This node ignores that until 'pawl cluster accept-time', or until a peer has that time",
+            observedMillis - acceptedMillis);
+      }
+      offsets = new Offsets(acceptedMillis, observedMillis, NO_DEADLINE);
       return;
     }
-    // A backward jump is not accepted at once either, so that its correction is no jump.
-    offsets = new Offsets(acceptedMillis, observedMillis, deadlineMillis);
-    if (isNewJump && offsets.isAhead()) {
-      LOG.warn(
-          "The clock has jumped {} ms ahead; this node follows it if it stays so for {} ms, or after a restart",
-          observedMillis - acceptedMillis,
-          CONFIRMATION_MILLIS);
-    }
+    long deadlineMillis =
+        isNewJump || offsets.deadlineMillis() == NO_DEADLINE
+            ? getMonotonicMillis() + CORRECTION_MILLIS
+            : offsets.deadlineMillis();
+    offsets =
+        acceptedMillis - observedMillis <= MAX_STEP_MILLIS || getMonotonicMillis() >= deadlineMillis
+            ? new Offsets(observedMillis, observedMillis, NO_DEADLINE)
+            : new Offsets(acceptedMillis, observedMillis, deadlineMillis);
   }
 
   /** A pause between the readings of the two clocks would look like a jump. */

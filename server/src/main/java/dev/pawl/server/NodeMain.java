@@ -17,6 +17,7 @@ public final class NodeMain {
   private static final int EXIT_FAILURE = 1;
 
   private static final Duration STOP_TIMEOUT = Duration.ofMillis(14_500);
+  private static final Duration ANCHOR_INTERVAL = Duration.ofSeconds(1);
 
   private NodeMain() {}
 
@@ -39,14 +40,18 @@ public final class NodeMain {
       ClassPreloader.initializeClasses();
     }
     HeapManager.startThreads();
-    NodeServer server = new NodeServer(config, SystemClock.createFiltered(), NodeMain::haltProcess);
+    ClockAnchorFile anchorFile =
+        new ClockAnchorFile(config.dataDirectory(), ClockAnchorFile.BOOT_ID_FILE);
+    JumpFilteringClock clock = SystemClock.createFiltered(anchorFile.readAnchor());
+    NodeServer server = new NodeServer(config, clock, NodeMain::haltProcess);
     server.start();
     if (resources.mayPinThreads()) {
       ThreadPinner.startIfSuitable(resources.coreCount(), resources.loopCount() - 1);
     }
     Runtime.getRuntime().addShutdownHook(createShutdownHook(server::stopGracefully, STOP_TIMEOUT));
     while (true) {
-      LockSupport.park();
+      anchorFile.storeAnchor(clock.findAnchor());
+      LockSupport.parkNanos(ANCHOR_INTERVAL.toNanos());
     }
   }
 

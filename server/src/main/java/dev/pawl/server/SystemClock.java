@@ -7,6 +7,7 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The machine's clocks. Thread-safe. */
 public final class SystemClock implements Clock {
@@ -14,9 +15,9 @@ public final class SystemClock implements Clock {
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
-  /** Returns the machine's clocks, without the forward jumps that do not last. */
-  static Clock createFiltered() {
-    return new JumpFilteringClock(new SystemClock(), SystemClock::readSuspendedMillis);
+  /** Returns the machine's clocks, without the forward jumps that nobody has confirmed. */
+  static JumpFilteringClock createFiltered(JumpFilteringClock.@Nullable Anchor anchor) {
+    return new JumpFilteringClock(new SystemClock(), SystemClock::readSuspendedMillis, anchor);
   }
 
   /** Linux counts a suspension in the uptime, and not on the monotonic clock. */

@@ -3,9 +3,12 @@ package dev.pawl.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.Clock;
-import dev.pawl.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class JumpFilteringClockTest implements Clock {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -14,7 +17,7 @@ class JumpFilteringClockTest implements Clock {
   private long elapsedMillis;
   private long errorMillis;
   private long suspendedMillis;
-  private final Clock clock = new JumpFilteringClock(this, () -> suspendedMillis);
+  private JumpFilteringClock clock = new JumpFilteringClock(this, () -> suspendedMillis, null);
 
   @Test
   void correctedJumpLeavesNoTrace() {
@@ -25,19 +28,19 @@ class JumpFilteringClockTest implements Clock {
 
     errorMillis = 0;
     assertThat(measureErrorMillis()).isZero();
-    elapsedMillis += JumpFilteringClock.CONFIRMATION_MILLIS;
+    elapsedMillis += JumpFilteringClock.CORRECTION_MILLIS;
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
   }
 
   @Test
-  void followsAJumpAtOnceOnlyIfItWasBehindAPeer() {
+  void followsAJumpOnlyIfItWasBehindAPeer() {
     errorMillis = 40_000;
     assertThat(measureErrorMillis()).isZero();
-    clock.onPeerTime(START_MILLIS + 4_000);
+    reportPeerError(4_000);
     assertThat(measureErrorMillis()).isZero();
 
-    clock.onPeerTime(START_MILLIS + 20_000);
+    reportPeerError(20_000);
 
     assertThat(measureErrorMillis()).isEqualTo(40_000);
   }
@@ -47,7 +50,7 @@ class JumpFilteringClockTest implements Clock {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
 
-    clock.onPeerTime(START_MILLIS + 7_000);
+    reportPeerError(7_000);
 
     assertThat(measureErrorMillis()).isZero();
   }
@@ -57,20 +60,59 @@ class JumpFilteringClockTest implements Clock {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
 
-    clock.onPeerTime(START_MILLIS + 30 * DAY_MILLIS);
+    reportPeerError(30 * DAY_MILLIS);
 
     assertThat(measureErrorMillis()).isZero();
   }
 
   @Test
-  void followsAJumpThatLasts() {
+  void followsALastingJumpOnlyOnceItIsAccepted() {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
-    elapsedMillis += JumpFilteringClock.CONFIRMATION_MILLIS - 1;
+    elapsedMillis += 30 * DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
+    assertThat(clock.getIgnoredJumpMillis()).isEqualTo(DAY_MILLIS);
 
-    elapsedMillis++;
+    clock.acceptJump();
+
     assertThat(measureErrorMillis()).isEqualTo(DAY_MILLIS);
+    assertThat(clock.getIgnoredJumpMillis()).isZero();
+  }
+
+  @Test
+  void peersThatAreAheadBrieflyConfirmNoJump() {
+    errorMillis = DAY_MILLIS;
+    for (int rebootCount = 0; rebootCount < 5; rebootCount++) {
+      assertThat(measureErrorMillis()).isZero();
+      clock.onPeerTime(getEpochMillis());
+      elapsedMillis += 10_000;
+    }
+  }
+
+  @Test
+  void restartKeepsTheTimeUnlessTheMachineHasRebooted(@TempDir Path directory) throws IOException {
+    Path bootIdFile = Files.writeString(directory.resolve("boot_id"), "first\n");
+    assertThat(clock.findAnchor()).as("anchor of a provisional time").isNull();
+    clock.confirmTime();
+    new ClockAnchorFile(directory, bootIdFile).storeAnchor(clock.findAnchor());
+    elapsedMillis = suspendedMillis = 3 * DAY_MILLIS;
+    errorMillis = DAY_MILLIS;
+
+    var anchor = new ClockAnchorFile(directory, bootIdFile).readAnchor();
+    clock = new JumpFilteringClock(this, () -> suspendedMillis, anchor);
+
+    assertThat(measureErrorMillis()).isZero();
+    Files.writeString(bootIdFile, "second\n");
+    assertThat(new ClockAnchorFile(directory, bootIdFile).readAnchor()).isNull();
+    Files.writeString(directory.resolve("clock-anchor"), "second 1x 0");
+    assertThat(new ClockAnchorFile(directory, bootIdFile).readAnchor()).isNull();
+  }
+
+  @Test
+  void rebootedMachineTakesNoTimeFromAPeerWhoseClockDisagrees() {
+    clock.onPeerJump(START_MILLIS - 30 * DAY_MILLIS, DAY_MILLIS);
+
+    assertThat(measureErrorMillis()).isZero();
   }
 
   @Test
@@ -89,7 +131,6 @@ class JumpFilteringClockTest implements Clock {
   }
 
   @Test
-  @ExpectedFailure(value = "known/08", message = "time before the correction")
   void jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace() {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
@@ -101,6 +142,13 @@ class JumpFilteringClockTest implements Clock {
     assertThat(recordedMillis)
         .as("time before the correction")
         .isLessThanOrEqualTo(clock.getEpochMillis());
+  }
+
+  private void reportPeerError(long peerErrorMillis) {
+    for (long millis = 0; millis <= JumpFilteringClock.PEER_CONFIRMATION_MILLIS; millis += 1_000) {
+      elapsedMillis += 1_000;
+      clock.onPeerTime(START_MILLIS + elapsedMillis + peerErrorMillis);
+    }
   }
 
   private long measureErrorMillis() {

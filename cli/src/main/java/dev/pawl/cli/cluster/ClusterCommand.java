@@ -91,6 +91,23 @@ public final class ClusterCommand {
   }
 
   @Command(
+      name = "accept-time",
+      description = {
+        "Makes the nodes follow a forward jump of their clocks, which 'cluster status' reports.",
+        "It cannot be undone: timers that the jump makes due fire. Check the clocks first."
+      })
+  void acceptTime(@Mixin ClusterOptions cluster) throws IOException {
+    try (PawlClient client = cluster.connect()) {
+      List<Integer> nodeIds = client.getAdmin().acceptTime();
+      getOut()
+          .println(
+              nodeIds.isEmpty()
+                  ? "No running node ignores a jump of its clock."
+                  : "Nodes " + nodeIds + " now follow their clocks.");
+    }
+  }
+
+  @Command(
       name = "proceed-without",
       description = {
         "Lets groups stop waiting for nodes that are down, or that have lost their data.",

@@ -208,7 +208,9 @@ public final class StatusService {
         catalogHost.isStopping() || (catalogHost.isLeadershipDeclined() && !fence.isClosed()),
         catalogCopy.getLeaderId() == self.id() ? catalogHost.getSkewedClockNodeIds() : List.of(),
         getGroupIds(replicas, ReplicaStatus::isCopyingHistory).size(),
-        getGroupIds(replicas, ReplicaStatus::isStuck));
+        getGroupIds(replicas, ReplicaStatus::isStuck),
+        clock.getEpochMillis(),
+        clock.getIgnoredJumpMillis());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

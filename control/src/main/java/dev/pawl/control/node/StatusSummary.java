@@ -9,6 +9,7 @@ import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.SettledMembership;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -146,6 +147,15 @@ final class StatusSummary {
     for (int peerId : status.skewedClockNodeIds()) {
       problems.add(
           "The clocks of nodes %d and %d differ. Synchronize them.".formatted(nodeId, peerId));
+    }
+    if (status.ignoredJumpMillis() > 0) {
+      problems.add(
+          "The clock of node %d has jumped from %s to %s, which the node ignores. If the later time is right, run 'pawl cluster accept-time'; otherwise correct the clock."
+              .formatted(
+                  nodeId,
+                  Instant.ofEpochSecond(status.epochMillis() / 1_000),
+                  Instant.ofEpochSecond(
+                      (status.epochMillis() + status.ignoredJumpMillis()) / 1_000)));
     }
     if (status.isDiskStalled()) {
       problems.add("The disk of node %d does not complete its writes.".formatted(nodeId));

@@ -14,6 +14,7 @@ import dev.pawl.control.node.AddressProposals;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogFetcher;
 import dev.pawl.control.node.CatalogSource;
+import dev.pawl.control.node.ClockService;
 import dev.pawl.control.node.DiskMarks;
 import dev.pawl.control.node.EpochFence;
 import dev.pawl.control.node.EpochStarter;
@@ -85,6 +86,7 @@ final class ControlLoop implements NodeLoop {
   private final EpochFence fence;
   private final MembershipCheck membershipCheck;
   private final DiskMarks diskMarks;
+  private final ClockService clockService;
   private final NodeRequestRouter nodeRequests;
   private final ModuleValidator validator;
   private final Reporter reporter;
@@ -165,6 +167,7 @@ final class ControlLoop implements NodeLoop {
             environment.getClock(),
             environment.hasQuarantinedData(),
             settings.control().maxClusterVersion());
+    clockService = new ClockService(identities, catalogCopy, peers, timers, environment.getClock());
     nodeRequests =
         new NodeRequestRouter(
             environment,
@@ -177,6 +180,7 @@ final class ControlLoop implements NodeLoop {
             timers,
             formation,
             statusService,
+            clockService,
             new OverrideService(
                 self.id(),
                 identities,
@@ -211,6 +215,7 @@ final class ControlLoop implements NodeLoop {
     fetcher.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
     reporter.scheduleReport();
+    clockService.start();
     diskMarks.start();
     new RecoveryWatcher(
             settings.spec().id(),

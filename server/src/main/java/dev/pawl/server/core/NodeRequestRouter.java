@@ -3,6 +3,7 @@ package dev.pawl.server.core;
 import dev.pawl.control.node.AddressProposals;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogSource;
+import dev.pawl.control.node.ClockService;
 import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.OverrideService;
@@ -12,6 +13,8 @@ import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.Checks;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.AcceptClockJump;
+import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.NodeRequest.AwaitCatalog;
 import dev.pawl.protocol.NodeRequest.FindStream;
@@ -43,6 +46,7 @@ final class NodeRequestRouter {
   private final Timers timers;
   private final Formation formation;
   private final StatusService statusService;
+  private final ClockService clockService;
   private final OverrideService overrideService;
   private final TrafficReader trafficReader;
   private final StageLatencies stageLatencies;
@@ -58,6 +62,7 @@ final class NodeRequestRouter {
       Timers timers,
       Formation formation,
       StatusService statusService,
+      ClockService clockService,
       OverrideService overrideService,
       TrafficReader trafficReader) {
     this.environment = environment;
@@ -70,6 +75,7 @@ final class NodeRequestRouter {
     this.timers = timers;
     this.formation = formation;
     this.statusService = statusService;
+    this.clockService = clockService;
     this.overrideService = overrideService;
     this.trafficReader = trafficReader;
   }
@@ -79,6 +85,7 @@ final class NodeRequestRouter {
     if (request instanceof AwaitCatalog
         || request instanceof ReadCatalog
         || request instanceof ReadCatalogBinary
+        || request instanceof AcceptClockJump
         || request instanceof PreloadModule) {
       requirePeer(responder);
     }
@@ -120,6 +127,11 @@ final class NodeRequestRouter {
           modules.preload(
               preload, catalogCopy.getCatalog(), timers, () -> responder.reply(new Done()));
       case InitCluster init -> formation.onInit(responder, init);
+      case AcceptTime _ -> runIfTokenIsCurrent(responder, () -> clockService.acceptTime(responder));
+      case AcceptClockJump _ -> {
+        environment.getClock().acceptJump();
+        responder.reply(new Done());
+      }
       case GetNodeStatus _ -> statusService.getNodeStatus(responder);
       case GetClusterStatus _ -> statusService.getClusterStatus(responder);
       case ProceedWithout override ->

@@ -199,6 +199,8 @@ final class Api {
                 bindAdmin(DiagnosticEndpoints::readLogs, REPORT_BYTES),
                 "contains"),
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
+            Route.of("POST", "/v1/cluster/accept-time", bindClient(ClusterEndpoints::acceptTime))
+                .allowRepeat(),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
             Route.of("POST", "/v1/change-ids", bindAdmin(this::createChangeId)).allowRepeat(),

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Reports the health and the current traffic of the whole cluster. */
+/** Reports the health and the current traffic of the whole cluster, and accepts its time. */
 final class ClusterEndpoints {
   private static final int MAX_LISTED_TENANTS = 10;
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
@@ -47,6 +47,12 @@ final class ClusterEndpoints {
           .skip(1)
           .forEach(nodeIds -> nodeIds.forEach(replicaIds.addArray()::add));
     }
+    exchange.respond(Responses.createJson(body));
+  }
+
+  static void acceptTime(Exchange exchange, TokenClient client) throws IOException {
+    ObjectNode body = Responses.createObject();
+    client.getClient().getAdmin().acceptTime().forEach(body.putArray("node_ids")::add);
     exchange.respond(Responses.createJson(body));
   }
 

@@ -326,6 +326,17 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/cluster/accept-time:
+    post:
+      operationId: acceptTime
+      x-commands: [cluster accept-time]
+      summary: Makes the nodes follow a forward jump of their clocks, and lists those that ignored one. It cannot be undone, and needs a cluster-wide admin token.
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: { schema: { type: object, required: [node_ids], properties: { node_ids: { type: array, items: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/traffic:
     get:
       operationId: measureTraffic

@@ -9,6 +9,7 @@ import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
@@ -60,6 +61,10 @@ final class TestCluster {
   long backgroundTaskNanos;
 
   final Set<Integer> configuredPeerIds = new HashSet<>();
+
+  /** The clocks that replace the plain one, by node. They outlast restarts. */
+  final Map<Integer, Clock> clocksByNode = new HashMap<>();
+
   private int lastBinaryIndex;
 
   /** Starts nodes 1 to {@code nodeCount}, which have no cluster yet. */

@@ -80,6 +80,9 @@ final class TestProcess implements NodeEnvironment {
 
   @Override
   public Clock getClock() {
+    if (cluster.clocksByNode.containsKey(nodeId)) {
+      return cluster.clocksByNode.get(nodeId);
+    }
     return new Clock() {
       @Override
       public long getMonotonicNanos() {

@@ -7,10 +7,21 @@ final class ClockFaults {
   private ClockFaults() {}
 
   /** Moves every wall clock, by up to a day, and returns the correction. */
-  static Runnable jumpAllClocks(Environment environment) {
+  static Runnable jumpAllClocks(Environment environment, Cluster cluster) {
+    boolean isFiltered = cluster.getScenario().filtersClockJumps();
     long jumpMillis =
-        environment.drawLogUniform(10_000, 86_400_000) * (environment.drawBoolean(0.7) ? 1 : -1);
+        environment.drawLogUniform(10_000, 86_400_000)
+            * (isFiltered || environment.drawBoolean(0.7) ? 1 : -1);
     environment.addTrace("move all clocks by " + jumpMillis + " ms");
+    if (isFiltered) {
+      cluster.getMachines().forEach(it -> it.getRawClock().unacceptedJumpMillis = jumpMillis);
+      if (environment.drawBoolean(0.3)) {
+        // Each filter sees the jump, which then lasts for over ten minutes.
+        cluster.getMachines().forEach(Machine::getEpochMillis);
+        skipMarkRetention(environment, cluster);
+      }
+      return () -> cluster.getMachines().forEach(it -> it.getRawClock().unacceptedJumpMillis = 0);
+    }
     environment.setCommonClockErrorMillis(jumpMillis);
     return () -> environment.setCommonClockErrorMillis(0);
   }

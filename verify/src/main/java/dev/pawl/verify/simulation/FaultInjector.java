@@ -172,7 +172,8 @@ final class FaultInjector {
       case FAILED_FSYNC -> failFsync(target);
       case FLIPPED_BIT -> flipBit(target);
       case CLOCK_JUMP -> jumpClock(faultyClockMachine);
-      case ALL_CLOCKS_JUMP -> addFault(fault.name(), ClockFaults.jumpAllClocks(environment));
+      case ALL_CLOCKS_JUMP ->
+          addFault(fault.name(), ClockFaults.jumpAllClocks(environment, cluster));
       case LONG_OUTAGE -> {
         machines.forEach(this::crash);
         ClockFaults.skipMarkRetention(environment, cluster);

@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.storage.simulated.Scheduler;
 import dev.pawl.storage.simulated.SimulatedDisk;
@@ -20,7 +21,8 @@ final class Machine implements Scheduler {
   private final SimulatedDisk disk;
   private final RetentionMonitor retention;
   private final int clockOffsetMillis;
-  private long clockJumpMillis;
+  private final MachineClock rawClock;
+  private final Clock wallClock;
   private boolean hasFlippedBit;
   private @Nullable NodeProcess process;
 
@@ -35,6 +37,8 @@ final class Machine implements Scheduler {
     disk.setRemovalListener(retention::checkRemoval);
     this.clockOffsetMillis =
         environment.getRandom().nextInt(-MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS);
+    rawClock = new MachineClock(environment, clockOffsetMillis);
+    wallClock = cluster.getScenario().filtersClockJumps() ? rawClock.createFilter() : rawClock;
   }
 
   int getId() {
@@ -65,13 +69,22 @@ final class Machine implements Scheduler {
 
   @Override
   public long getEpochMillis() {
-    long errorMillis = environment.getCommonClockErrorMillis() + clockJumpMillis;
-    retention.recordClockError(errorMillis);
-    return environment.getEpochMillis() + clockOffsetMillis + errorMillis;
+    long epochMillis = wallClock.getEpochMillis();
+    retention.recordClockError(epochMillis - environment.getEpochMillis() - clockOffsetMillis);
+    return epochMillis;
+  }
+
+  MachineClock getRawClock() {
+    return rawClock;
+  }
+
+  /** Returns the clock behind {@link #getEpochMillis}. */
+  Clock getWallClock() {
+    return wallClock;
   }
 
   void setClockJumpMillis(long clockJumpMillis) {
-    this.clockJumpMillis = clockJumpMillis;
+    rawClock.ownJumpMillis = clockJumpMillis;
   }
 
   void start() {

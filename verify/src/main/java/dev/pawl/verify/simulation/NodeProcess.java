@@ -187,6 +187,16 @@ final class NodeProcess implements NodeEnvironment, Clock {
   }
 
   @Override
+  public void onPeerTime(long epochMillis) {
+    machine.getWallClock().onPeerTime(epochMillis);
+  }
+
+  @Override
+  public long getIgnoredJumpMillis() {
+    return machine.getWallClock().getIgnoredJumpMillis();
+  }
+
+  @Override
   public Clock getClock() {
     return this;
   }

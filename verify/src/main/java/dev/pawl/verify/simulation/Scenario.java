@@ -20,6 +20,8 @@ import java.util.random.RandomGenerator;
  *     log
  * @param usesOverride whether the operator proceeds without every node that blocks a recovery,
  *     which is safe only if no node loses data
+ * @param filtersClockJumps whether nodes ignore forward jumps, as in production. Otherwise they
+ *     follow each at once, as if an operator had accepted it
  * @param faults a fault appears in proportion to its weight
  */
 record Scenario(
@@ -43,6 +45,7 @@ record Scenario(
     boolean hasTightQuotas,
     boolean hasFaultsDuringSetup,
     boolean usesOverride,
+    boolean filtersClockJumps,
     long faultIntervalMillis,
     List<Fault> faults) {
   private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
@@ -116,6 +119,7 @@ record Scenario(
         environment.drawBoolean(0.2),
         !replacesNodes && environment.drawBoolean(0.2),
         usesOverride,
+        environment.drawBoolean(0.3),
         environment.drawLogUniform(isLong ? 600 : 200, 3_000),
         List.copyOf(faults));
   }

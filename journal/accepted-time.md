@@ -1,0 +1,37 @@
+# A forward jump of all clocks needs an operator
+
+## Problem
+
+Nodes followed a forward jump once it had lasted for 10 minutes, or after any one restart (known/08). Recorded time never decreases, so a wrong jump fired every timer and stayed.
+[The last round](bug-known-08.md) showed that no node can tell a wrong jump from a correction. But ignoring a right jump can be undone, and following a wrong one cannot. So the node ignores it, the status says so, and `cluster accept-time` is the second source of time.
+
+## What could still leak a jump
+
+| Path | Answer |
+|---|---|
+| A restarted process trusts the wall clock | `clock-anchor` has the offset from the monotonic clock, with the boot id. It needs no sync, since a reboot voids it |
+| A rebooted node starts with the wrong time | It asks up to six nodes for their clocks, and takes the time of one that ignores the same jump (`ClockService`) |
+| Its first frames confirm the jump to its peers ([engine3/03](bug-engine3-03.md)) | A peer confirms only by having that time for 15 s without a gap |
+| Most machines reboot together | Inherent: nothing remembers the time, and a real outage looks the same |
+
+| How a rebooted node takes its peers' time | Verdict |
+|---|---|
+| The lowest time in any frame | One machine that starts in 1970 would drag a new cluster there |
+| It does not, and is outvoted | Rolling reboots would make the wrong time a majority |
+| A new field in frames | Needs cluster version 4, for a value that is read once per boot |
+| Two appended fields in `NodeStatus` | Chosen. The peer's raw clock must agree with the local one, so a slow peer changes nothing |
+
+`accept-time` goes only to nodes that report a jump, so a node of 0.2.0 never sees the new request. Such a node still follows a jump by its own rule, and then confirms it to the others.
+The request does not carry the operator's own time, because that machine may have the same wrong time server.
+
+A backward jump is still followed at once, and its correction within 10 minutes is no forward jump.
+
+## Tests
+
+The simulator had never run the filter. Now 30% of its seeds do, and there a jump of all clocks excuses no error in `RECORDED_TIME`. With the old rule planted, 250 seeds found nothing: a jump lasts seconds, and rarely overlaps a skip of time.
+Once 30% of those jumps last for over ten minutes, 11 of seeds 1 to 150 fail, first 4, 7 and 27, and none of 200 without the plant.
+`ClockJumpTest` has the acceptance, reboots in turn, and a node that missed the command. On three real nodes under libfaketime, a jump of a day survived a restart of all and the loss of two anchors in turn, and was followed after the command and after the HTTP call.
+
+## Cost
+
+A cluster whose virtual machines were all paused stays behind, and is not healthy, until someone runs the command. One node's correction takes 15 s instead of one frame.
