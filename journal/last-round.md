@@ -120,7 +120,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
 | [simulator/02](bug-simulator-02.md) | fixed | `InterruptedInitTest.reportsNoClusterThatACrashUndoes` |
 | [simulator/03](bug-simulator-03.md) | not reached | None |
-| [storage6/02](bug-storage6-02.md) | partly fixed | `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog`, `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry` (fails) |
+| [storage6/02](bug-storage6-02.md) | fixed in 0.3.0, see [salvage](salvage.md) | `SalvageTest`, `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog` |
 | [tools6/04](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
 | [W2](bug-D4.md) | no bug: outside the failure model | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneContinueFromTheOldDisks` |

@@ -8,11 +8,13 @@ import dev.pawl.engine.leader.TimerHold;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.state.LoggedStates;
+import dev.pawl.engine.state.LostInstances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.WriteBatch;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -277,6 +279,14 @@ final class Partition implements StateMachine {
   @Override
   public void resolveReferences(long index, byte[] payload) {
     loggedStates.resolve(index, payload);
+  }
+
+  @Override
+  public List<String> discardReferences() {
+    return LostInstances.deleteInstances(state, applier).stream()
+        .map(id -> id.formatLine(loop.directory().findDefinition(id.streamId())))
+        .sorted()
+        .toList();
   }
 
   @Override

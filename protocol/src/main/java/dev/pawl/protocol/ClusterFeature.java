@@ -61,6 +61,9 @@ public enum ClusterFeature {
   /** The former replicas of a move stay as learners until its voters have copied their history. */
   RETAINED_REPLICAS(4),
 
+  /** After an accepted loss, a partition may continue from a store whose log was damaged. */
+  SALVAGED_STORES(4),
+
   /** An accepted loss starts a new incarnation of the cluster. */
   INCARNATIONS(4),
 

@@ -37,6 +37,7 @@ final class Applier implements Replica {
    */
   private long unresolvedCount;
 
+  private boolean hasLostReferences;
   private Membership appliedMembership;
   private HistoryEpochs appliedEpochs;
 
@@ -61,6 +62,7 @@ final class Applier implements Replica {
     flusher = new Flusher(group);
     appliedIndex = log.getStoredCut().position().index();
     unresolvedCount = appliedIndex - log.getStoredCut().releasableIndex();
+    hasLostReferences = log.getStoredCut().isSalvaged();
     appliedMembership = log.getStoredCut().membership();
     appliedEpochs = log.getStoredCut().epochs();
     stateMachine = group.host.stateMachineFactory.create(group.id, this);
@@ -311,6 +313,13 @@ final class Applier implements Replica {
    * are read.
    */
   private boolean resolveReferences(int budgetBytes) {
+    if (hasLostReferences) {
+      hasLostReferences = false;
+      List<String> lines = stateMachine.discardReferences();
+      if (!lines.isEmpty()) {
+        group.store.saveSalvageReport(lines);
+      }
+    }
     for (long remainingBytes = budgetBytes; unresolvedCount > 0; unresolvedCount--) {
       if (remainingBytes <= 0) {
         group.activate();

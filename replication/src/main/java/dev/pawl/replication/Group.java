@@ -271,6 +271,9 @@ final class Group {
       return;
     }
     recovery.process(getMatchIndex());
+    if (!isRunning) {
+      return; // It has begun a salvage.
+    }
     lineages.process();
     if (leader == null) {
       election.process();
@@ -371,13 +374,37 @@ final class Group {
 
   /** Replaces the store, the log and the state machine with a fully staged snapshot. */
   void installSnapshot(SnapshotStore.SnapshotSink sink, Runnable onInstalled) {
+    beginStoreReplacement();
+    reportEvent(ReplicaEvent.SNAPSHOT_INSTALLED, "installs a snapshot from node " + leaderId);
+    sink.commit(() -> load(true, onInstalled));
+  }
+
+  /**
+   * Starts a group again of which no replica has an entry: from this replica's quarantined store if
+   * that is intact, or else empty. Its election needs this replica, so it waits for the salvage.
+   */
+  void restartAfterLoss(Electorate electorate, long epoch) {
+    if (!host.isSalvageEnabled || !store.maySalvage()) {
+      log.saveRestartMembership(electorate.incomingVoters(), electorate.version());
+      return;
+    }
+    beginStoreReplacement();
+    store.salvage(
+        row -> StoreCut.editForSalvage(row, electorate, host.nodeId, epoch),
+        isSalvaged -> {
+          if (!isClosed) {
+            log.saveRestartMembership(electorate.incomingVoters(), electorate.version());
+            load(isSalvaged, () -> {});
+          }
+        });
+  }
+
+  private void beginStoreReplacement() {
     isRunning = false;
     follower = null;
     closeApplier();
     historyCopy.close();
     historyCopy = new HistoryCopy(this);
-    reportEvent(ReplicaEvent.SNAPSHOT_INSTALLED, "installs a snapshot from node " + leaderId);
-    sink.commit(() -> load(true, onInstalled));
   }
 
   /** Returns the callback for the sync that covers this group's log writes so far. */

@@ -47,6 +47,9 @@ final class HostContext {
 
   boolean isFreeSpaceReportEnabled;
 
+  /** False while the cluster may have a node that cannot load a salvaged store. */
+  boolean isSalvageEnabled;
+
   /** False while the cluster may have a node that does not understand a {@link Lineage}. */
   boolean isProvenRestartEnabled;
 

@@ -443,7 +443,7 @@ final class Recovery {
         && electorate.equals(findSettledElectorate())
         && group.host.overrides.mayStartEmpty(group.id)
         && QuorumRules.isEveryParticipant(electorate, states, VoterState::isEmpty)) {
-      log.saveRestartMembership(electorate.incomingVoters(), electorate.version());
+      group.restartAfterLoss(electorate, overrideEpoch);
     }
     group.election.onPollCompleted();
   }

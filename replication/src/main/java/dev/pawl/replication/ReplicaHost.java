@@ -212,6 +212,11 @@ public final class ReplicaHost {
     context.isProvenRestartEnabled = true;
   }
 
+  /** Sets whether an accepted loss may salvage a quarantined store, which is off by default. */
+  public void setSalvageEnabled(boolean isEnabled) {
+    context.isSalvageEnabled = isEnabled;
+  }
+
   /** Sets whether followers report their free space to their leaders, which is off by default. */
   public void setFreeSpaceReportEnabled(boolean isEnabled) {
     context.isFreeSpaceReportEnabled = isEnabled;

@@ -1,6 +1,7 @@
 package dev.pawl.replication;
 
 import dev.pawl.storage.WriteBatch;
+import java.util.List;
 
 /**
  * The state that a group replicates. All calls come from the group's event loop.
@@ -114,6 +115,16 @@ public interface StateMachine {
    * command from the first referenced one on, before any entry is applied.
    */
   default void resolveReferences(long index, byte[] payload) {}
+
+  /**
+   * Takes the place of {@link #resolveReferences} for a salvaged store, whose log is lost. It must
+   * discard what the store refers to, in the same way on every replica.
+   *
+   * @return a line for the operator about each discarded item
+   */
+  default List<String> discardReferences() {
+    return List.of();
+  }
 
   /**
    * Adds a bounded part of what {@link #collectChanges} has left, and returns whether the batch is

@@ -3,8 +3,11 @@ package dev.pawl.replication;
 import dev.pawl.protocol.FormatVersions;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The log position that a group's store reflects. It is a row of every flush, and so of every
@@ -32,7 +35,41 @@ record StoreCut(
     return releasableIndex < position.index();
   }
 
+  /** No leader has the first term of an epoch. */
+  boolean isSalvaged() {
+    long epoch = HistoryEpochs.getEpochOfTerm(position.term());
+    return epoch > 0 && position.term() == HistoryEpochs.getFirstTerm(epoch);
+  }
+
+  /**
+   * Returns a row of a store that {@code nodeId} salvages to restart {@code electorate} in {@code
+   * epoch}. The cut gets a position that no log and no other voter's salvage has, so that every
+   * other replica needs a snapshot of these rows. The newest of several salvages has the highest.
+   */
+  static KeyValue editForSalvage(KeyValue row, Electorate electorate, int nodeId, long epoch) {
+    if (!Arrays.equals(row.key(), KEY)) {
+      return row;
+    }
+    StoreCut old = decode(row.value());
+    List<Integer> voterIds = electorate.incomingVoters();
+    long term = HistoryEpochs.getFirstTerm(epoch);
+    long lostIndex = old.position.index() + 1;
+    long index = lostIndex * voterIds.size() + voterIds.stream().filter(id -> id < nodeId).count();
+    StoreCut cut =
+        new StoreCut(
+            new LogPosition(term, index),
+            term,
+            new Membership(voterIds, List.of(), List.of(), List.of(), electorate.version()),
+            old.epochs.withEntry(term, lostIndex),
+            index);
+    return new KeyValue(KEY, cut.encode());
+  }
+
   void writeTo(WriteBatch batch) {
+    batch.put(KEY, encode());
+  }
+
+  private byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     position.writeTo(writer);
     writer.writeVarint(currentTerm).writeSized(membership.encode());
@@ -40,14 +77,15 @@ record StoreCut(
     if (hasReferences()) {
       writer.writeVarint(releasableIndex);
     }
-    batch.put(KEY, writer.toByteArray());
+    return writer.toByteArray();
   }
 
   static StoreCut readFrom(StoreReader.View view) {
     byte[] value = view.get(KEY);
-    if (value == null) {
-      return EMPTY;
-    }
+    return value == null ? EMPTY : decode(value);
+  }
+
+  private static StoreCut decode(byte[] value) {
     WireReader reader = new WireReader(value);
     int version =
         FormatVersions.requireSupported("a replica's store cut", reader.readByte(), FORMAT_VERSION);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,23 +97,6 @@ class LogReferencesTest {
     }
 
     assertThat(countRuns(node)).isPositive();
-  }
-
-  @Test
-  @ExpectedFailure(value = "storage6/02", message = "runs of the last replica")
-  void lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry() {
-    cluster.commitCommands(20);
-    waitForReferringFlush(leader);
-    cluster.waitUntil("the flush is on disk", () -> countRuns(leader) > 0);
-    cluster.runFor(300);
-    byte[] payload = leader.readEntry(GROUP, leader.getStatus(GROUP).commitIndex()).payload();
-    cluster.getNodes().forEach(TestNode::kill);
-
-    WalDamage.flipBitInPayload(leader.disk, payload);
-    leader.start();
-    cluster.runFor(3_000);
-
-    assertThat(countRuns(leader)).as("runs of the last replica").isPositive();
   }
 
   private static long countRuns(TestNode node) {

@@ -2,6 +2,7 @@ package dev.pawl.storage;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** One group's key space, with the writes and snapshots that only replication performs. */
 public interface SnapshotStore extends StoreReader {
@@ -42,6 +43,20 @@ public interface SnapshotStore extends StoreReader {
 
   /** Starts to receive a key space that stays invisible until it is committed. */
   SnapshotSink beginInstall();
+
+  /** Returns false if {@link #salvage} would certainly find nothing. */
+  boolean maySalvage();
+
+  /**
+   * Durably replaces the key space with the one that was quarantined when this group was last
+   * deleted, and passes true. It passes false if there is none, or if any of its rows is damaged.
+   *
+   * @param editRow maps each row on a background thread, and keeps its key
+   */
+  void salvage(UnaryOperator<KeyValue> editRow, Consumer<Boolean> callback);
+
+  /** Writes {@code lines} to a file beside the salvaged key space, if this node has that. */
+  void saveSalvageReport(List<String> lines);
 
   /** Reads a snapshot: in key order, or with queries. */
   interface SnapshotSource extends StoreReader {

@@ -82,6 +82,7 @@ public final class Reconciler {
   public void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
     host.setFreeSpaceReportEnabled(catalog.isEnabled(ClusterFeature.FREE_SPACE_REPORTS));
     host.setHistoryCopyEnabled(catalog.isEnabled(ClusterFeature.HISTORY_COPIES));
+    host.setSalvageEnabled(catalog.isEnabled(ClusterFeature.SALVAGED_STORES));
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
     if (catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {
       host.enableProvenRestarts();

@@ -121,6 +121,10 @@ public final class StreamDirectory {
             || stream.modules().stream().anyMatch(module -> module.id() == moduleId));
   }
 
+  public @Nullable StreamDefinition findDefinition(int streamId) {
+    return definitions == null ? null : definitions.findStream(streamId);
+  }
+
   Definitions getDefinitions() {
     if (definitions == null) {
       throw NO_CATALOG.toException();

@@ -11,6 +11,7 @@ import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -151,6 +152,13 @@ public final class LoggedStates {
         unresolvedInstances.remove(instance);
       }
     }
+  }
+
+  /** Returns the loaded instances that lack their states, which the caller must delete. */
+  List<byte[]> takeUnresolvedInstances() {
+    List<byte[]> instances = List.copyOf(unresolvedInstances);
+    unresolvedInstances.clear();
+    return instances;
   }
 
   /** Throws if a loaded instance still lacks its state. */

@@ -26,12 +26,12 @@ import java.util.stream.Collectors;
 /** A stream of a {@link TestCluster} with one module, and a named source that sends to it. */
 final class TestStream {
   private static final String MODULE = "m";
-  private static final long SOURCE_ID = Sources.getNamedId("source");
   private static final long SEND_TIMEOUT_MILLIS = 10_000;
 
   private final TestCluster cluster;
   private final int streamId;
   private final Partitioner partitioner;
+  private long sourceId = Sources.getNamedId("source");
 
   /** Creates {@code tenant} if it does not exist, and deploys {@code wat} to its stream. */
   TestStream(TestCluster cluster, String tenant, String name, String wat) {
@@ -41,6 +41,10 @@ final class TestStream {
     streamId = cluster.callCatalog(new DescribeStream(tenant, name)).id();
     cluster.events.runFor(1_000);
     partitioner = cluster.callNode(1, new GetRouting()).partitioner();
+  }
+
+  void setSource(String name) {
+    sourceId = Sources.getNamedId(name);
   }
 
   int getPartition(String key) {
@@ -58,7 +62,7 @@ final class TestStream {
         keys.stream().collect(Collectors.groupingBy(this::getPartition));
     for (int partition : keysByPartition.keySet()) {
       cluster.callPartition(
-          leaderIds.get(partition), partition, new OpenSource(streamId, SOURCE_ID, epoch, null));
+          leaderIds.get(partition), partition, new OpenSource(streamId, sourceId, epoch, null));
     }
     SendSession session = new SendSession();
     keysByPartition.forEach(
@@ -67,7 +71,7 @@ final class TestStream {
               Frames.writeHeader(new WireWriter(), Frames.SEND, partition, partition);
           long sequence = firstSequence;
           for (String key : partitionKeys) {
-            MessageCursor.writeHeader(frame, streamId, SOURCE_ID, epoch, sequence - 1, sequence, 0)
+            MessageCursor.writeHeader(frame, streamId, sourceId, epoch, sequence - 1, sequence, 0)
                 .writeString(key)
                 .writeString(payload);
             sequence++;

@@ -38,7 +38,7 @@ final class DamagedGroups {
       Path directory)
       throws IOException {
     byte[] manifest = new Manifest(files.getOwner(), 0, List.of(group)).encode();
-    // Only a manual repair needs this file, so a full disk does without it.
+    // Only a salvage needs this file, so a full disk does without it.
     var _ = FileOperations.tryWriteFile(context.files(), Manifest.getPath(directory), manifest);
     for (RunFiles.RunFile file : runFiles) {
       files.moveOut(file, directory);

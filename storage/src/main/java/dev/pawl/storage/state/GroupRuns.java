@@ -82,6 +82,10 @@ final class GroupRuns {
     this.threads = threads;
   }
 
+  int getGroupId() {
+    return groupId;
+  }
+
   int getGeneration() {
     return generation;
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A loop's access to one group's rows. Each call becomes a task on the group's executor. */
@@ -22,6 +23,7 @@ final class GroupStore implements SnapshotStore {
   private final RunFiles files;
   private final Committer committer;
   private final StorePurger purger;
+  private final StoreSalvage salvage;
 
   /** Drops the callbacks of a damaged group, whose changes have no effect. */
   private final Executor loop;
@@ -32,7 +34,9 @@ final class GroupStore implements SnapshotStore {
       RunFiles files,
       Committer committer,
       StorePurger purger,
+      StoreSalvage salvage,
       Executor loop) {
+    this.salvage = salvage;
     this.purger = purger;
     this.group = group;
     this.executor = executor;
@@ -111,6 +115,32 @@ final class GroupStore implements SnapshotStore {
   @Override
   public SnapshotSink beginInstall() {
     return new Sink();
+  }
+
+  @Override
+  public boolean maySalvage() {
+    return salvage.isPossible(group);
+  }
+
+  @Override
+  public void salvage(UnaryOperator<KeyValue> editRow, Consumer<Boolean> callback) {
+    executor.submit(
+        Pool.MERGE,
+        () -> {
+          Sink sink = new Sink();
+          if (salvage.tryReadRows(
+              group, row -> sink.addRow(row.key(), editRow.apply(row).value()))) {
+            sink.install(() -> callback.accept(true));
+          } else {
+            sink.writer.close();
+            loop.execute(() -> callback.accept(false));
+          }
+        });
+  }
+
+  @Override
+  public void saveSalvageReport(List<String> lines) {
+    executor.submit(Pool.MERGE, () -> salvage.saveReport(group, lines));
   }
 
   private <T> void runQuery(
@@ -208,15 +238,15 @@ final class GroupStore implements SnapshotStore {
     public void commit(Runnable onDurable) {
       checkNotFinished();
       isFinished = true;
-      executor.submit(
-          Pool.WRITE,
-          () -> {
-            try (writer) {
-              group.install(writer.finish());
-            }
-            committer.addCallback(() -> loop.execute(onDurable));
-            committer.requestCommit();
-          });
+      executor.submit(Pool.WRITE, () -> install(onDurable));
+    }
+
+    private void install(Runnable onDurable) throws IOException {
+      try (writer) {
+        group.install(writer.finish());
+      }
+      committer.addCallback(() -> loop.execute(onDurable));
+      committer.requestCommit();
     }
 
     /** Has no effect after {@link #commit}. */

@@ -42,6 +42,7 @@ public final class StateStore implements AutoCloseable {
   private final Scrubber scrubber;
   private final StoreVerifier verifier;
   private final StorePurger purger;
+  private final StoreSalvage salvage;
 
   /**
    * Recovers the store in {@code path}. A group with a damaged run is empty, in its next
@@ -79,6 +80,7 @@ public final class StateStore implements AutoCloseable {
     recoveredDamages = recovery.damages();
     committer = new Committer(manifest.sequence(), recovery.groups(), files, threads);
     damagedGroups = new DamagedGroups(files, quarantine, context);
+    salvage = new StoreSalvage(files, quarantine, context, threads);
     scrubber = new Scrubber("store-scrubber", context);
     verifier = new StoreVerifier(path, this::listGroups, committer, context.damageCounter());
     purger = new StorePurger(this::listGroups, onErasure, files, threads, config, context.clock());
@@ -186,7 +188,7 @@ public final class StateStore implements AutoCloseable {
                     onDamaged.run();
                   }
                 }));
-    return new GroupStore(group.runs, group.executor, files, committer, purger, loop);
+    return new GroupStore(group.runs, group.executor, files, committer, purger, salvage, loop);
   }
 
   /** Treats a group as damaged because its log is. */
