@@ -1,5 +1,7 @@
 # Layouts: what a deploy and a rollback do to state
 
+Release 0.3.0 replaced inference with [declared layouts](declared-layouts.md).
+
 ## Problem
 
 The first design had one rule: every version runs its `on_upgrade` on every older instance, in turn, and a rollback is a deploy of an old binary. Using
