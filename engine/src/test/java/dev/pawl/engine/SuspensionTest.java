@@ -7,7 +7,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,6 @@ class SuspensionTest {
   }
 
   @Test
-  @ExpectedFailure(value = "D18", message = "a short callback")
   void shortCallbackRunsWhileAllSuspensionSlotsAreTaken() {
     submitLongMessages(20);
     long other = fixture.submit(1, "k", "append c");
@@ -60,7 +58,6 @@ class SuspensionTest {
     } else if (!kind.equals("message")) {
       fixture.send(1, "k", "append b" + BURN);
     }
-    fixture.advanceMillis(11_000); // The tenant no longer counts as long-running.
     submitLongMessages(4);
 
     switch (kind) {
@@ -74,6 +71,33 @@ class SuspensionTest {
     }
 
     assertThat(fixture.getState("k")).isEqualTo("ab");
+  }
+
+  @Test
+  void mediumCallbackWaitsForOneLongCallbackAndNotForAll() {
+    submitLongMessages(20).forEach(fixture::await);
+    fixture.send(1, "k", "append a; burn 200000");
+    List<Long> longRequests = submitLongMessages(20);
+    fixture.runTurns(3);
+
+    assertThat(fixture.send(1, "k", "append b; burn 200000")).isEqualTo("APPLIED");
+    assertThat(longRequests)
+        .filteredOn(request -> fixture.getOutcome(request).equals("APPLIED"))
+        .hasSizeLessThan(3);
+  }
+
+  @Test
+  void callbackThatStartsAgainKeepsItsRandomValuesAndTime() {
+    PartitionFixture alone = new PartitionFixture(1 << 20);
+    alone.changeCatalog(catalog -> catalog.addModule(1, "second"));
+    fixture.changeCatalog(catalog -> catalog.addModule(1, "second"));
+    alone.changeCatalog(catalog -> catalog.resetModule(FIRST_STREAM_ID));
+    submitLongMessages(1);
+
+    assertThat(fixture.send(1, "k", "random" + BURN)).isEqualTo("APPLIED");
+    assertThat(alone.send(1, "k", "random" + BURN)).isEqualTo("APPLIED");
+    assertThat(fixture.getState("k")).isEqualTo(alone.getState("k"));
+    assertThat(fixture.call(new PartitionRequest.ReplayInstance(1, "m", "k")).isMatch()).isTrue();
   }
 
   private List<Long> submitLongMessages(int tenantCount) {

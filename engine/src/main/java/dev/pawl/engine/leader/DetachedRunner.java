@@ -6,6 +6,7 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.sandbox.GuestModule;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,22 @@ record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule module) {
     CallbackContext context = loop.executions().getCurrent().getContext();
     boolean hasEnded = instance.start(context, code, invocation, CallbackContext.LogSink.DISCARD);
     if (!endSlice(instance, context, hasEnded, onFinished)) {
+      AtomicBoolean isRewound = new AtomicBoolean();
       loop.executions()
-          .suspendCurrent(tenant, () -> endSlice(instance, context, context.resume(), onFinished));
+          .suspendCurrent(
+              tenant,
+              execution -> {
+                CallbackContext held = execution.getContext();
+                boolean isLastSlice =
+                    isRewound.getAndSet(false)
+                        ? instance.start(held, code, invocation, CallbackContext.LogSink.DISCARD)
+                        : held.resume();
+                return endSlice(instance, held, isLastSlice, onFinished);
+              },
+              () -> {
+                invocation.rewindSeeds();
+                isRewound.set(true);
+              });
     }
     return Task.Progress.YIELDED;
   }

@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Invocation;
@@ -42,8 +44,11 @@ final class Execution {
   private final Step[] steps = new Step[CAPACITY];
   private final Checkpoint[] checkpoints = new Checkpoint[CAPACITY];
   private final Invocation invocation = new Invocation();
-  private final CallbackContext context;
   private final ExecutionRouter router;
+
+  /** Null while the execution waits for a suspension slot. */
+  private @Nullable CallbackContext context;
+
   private int stepCount;
   private int finishedCount;
   private int stateOnlyCount;
@@ -94,7 +99,29 @@ final class Execution {
   }
 
   CallbackContext getContext() {
-    return context;
+    return requireNonNull(context);
+  }
+
+  /** Discards what all steps have done, so that they run again, and gives up the guest's memory. */
+  CallbackContext rewind() {
+    releaseMemory();
+    effectBytes = finishedCount = stateOnlyCount = 0;
+    fuelUsed = 0;
+    for (int index = 0; index < stepCount; index++) {
+      steps[index].isStarted = false;
+    }
+    invocation.rewindSeeds();
+    CallbackContext released = getContext();
+    context = null;
+    return released;
+  }
+
+  boolean hasContext() {
+    return context != null;
+  }
+
+  void setContext(CallbackContext context) {
+    this.context = context;
   }
 
   boolean hasMissedStream() {
@@ -143,8 +170,8 @@ final class Execution {
 
   void finishStep() {
     Step step = steps[finishedCount++];
-    step.fuelUsed = context.getFuelUsed();
-    step.effectCount = context.getTypedEffectCount();
+    step.fuelUsed = getContext().getFuelUsed();
+    step.effectCount = getContext().getTypedEffectCount();
     fuelUsed += step.fuelUsed;
     effectBytes += step.checkpoint.getEffects().getSize();
     stateOnlyCount += step.checkpoint.isStateOnly() ? 1 : 0;

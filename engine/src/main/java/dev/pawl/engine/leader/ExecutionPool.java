@@ -2,7 +2,6 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.schedule.Scheduler;
-import dev.pawl.engine.schedule.SuspendedWork;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.PermitQueue;
@@ -11,6 +10,7 @@ import dev.pawl.sandbox.GuestExecutor;
 import dev.pawl.sandbox.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One event loop's {@link Execution}s: the one in which callbacks start, and those that suspended
@@ -76,26 +76,41 @@ public final class ExecutionPool {
   Execution getCurrent() {
     if (available.isEmpty()) {
       executors.add(runtime.createExecutor());
-      available.add(
-          new Execution(new CallbackContext(executors.getLast()), new ExecutionRouter(directory)));
+      available.add(createExecution(new CallbackContext(executors.getLast())));
     }
     return available.getLast();
   }
 
   /**
-   * Reserves the current execution for {@code work}, which precedes all other work of the tenant.
+   * Continues the current execution with {@code work}, which precedes all other work of the tenant.
+   * If no suspension slot is free, its callbacks start again once it has one, so that short
+   * callbacks of other tenants always find an execution.
+   *
+   * @param onRewound runs if they must start again
    */
-  void suspendCurrent(Tenant tenant, SuspendedWork work) {
+  void suspendCurrent(Tenant tenant, Predicate<Execution> work, Runnable onRewound) {
     Execution execution = available.removeLast();
+    if (!scheduler.hasFreeSlot()) {
+      available.add(createExecution(execution.rewind()));
+      onRewound.run();
+    }
     scheduler.suspend(
         tenant,
         () -> {
-          boolean hasEnded = work.runSlice();
+          if (!execution.hasContext()) {
+            execution.setContext(getCurrent().getContext());
+            available.removeLast().releaseMemory();
+          }
+          boolean hasEnded = work.test(execution);
           if (hasEnded) {
             available.add(execution);
           }
           return hasEnded;
         });
+  }
+
+  private Execution createExecution(CallbackContext context) {
+    return new Execution(context, new ExecutionRouter(directory));
   }
 
   /**

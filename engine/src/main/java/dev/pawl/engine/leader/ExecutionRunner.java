@@ -89,7 +89,9 @@ final class ExecutionRunner {
         .loop()
         .executions()
         .suspendCurrent(
-            stream.tenant(), () -> isObsolete(stream) || resume(stream, execution, onFinished));
+            stream.tenant(),
+            _ -> isObsolete(stream) || resume(stream, execution, onFinished),
+            () -> {});
   }
 
   private boolean isObsolete(ActiveStream stream) {

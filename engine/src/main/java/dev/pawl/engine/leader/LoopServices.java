@@ -35,7 +35,7 @@ public record LoopServices(
       EngineConfig config) {
     long memoryBudgetBytes = config.memoryBudgetBytes();
     Scheduler scheduler =
-        new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes), memoryBudgetBytes);
+        new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes) - 1, memoryBudgetBytes);
     EngineMetrics metrics = new EngineMetrics();
     StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
     return new LoopServices(

@@ -3,7 +3,9 @@ package dev.pawl.engine.log;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.Trap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,12 @@ public final class Invocation {
   private byte[] seed = Bytes.EMPTY;
   private @Nullable RandomGenerator seedSource;
 
+  /** The seeds that the callbacks of this event have drawn, and the index of the next. */
+  private final List<byte[]> drawnSeeds = new ArrayList<>();
+
+  private int seedIndex;
+  private boolean hasDrawnSeed;
+
   private Router router =
       (streamName, _) -> {
         throw new Trap("send: there is no stream '" + streamName + "' outside a cluster");
@@ -48,6 +56,11 @@ public final class Invocation {
     this.argument = argument;
     this.key.wrap(key);
     this.input.wrap(input);
+    if (hasDrawnSeed) {
+      hasDrawnSeed = false;
+      drawnSeeds.clear();
+      seedIndex = 0;
+    }
     isResubmitted = false;
     isMissingExportAllowed = false;
     return this;
@@ -92,11 +105,22 @@ public final class Invocation {
 
   /** Returns a new seed, or the recorded one, which is cut or padded with zeros to the size. */
   public byte[] drawSeed(int sizeBytes) {
-    byte[] result = Arrays.copyOf(seed, sizeBytes);
-    if (seedSource != null) {
-      seedSource.nextBytes(result);
+    if (seedSource == null) {
+      return Arrays.copyOf(seed, sizeBytes);
+    } else if (seedIndex == drawnSeeds.size() || drawnSeeds.get(seedIndex).length != sizeBytes) {
+      drawnSeeds.add(seedIndex, new byte[sizeBytes]);
+      seedSource.nextBytes(drawnSeeds.get(seedIndex));
+      hasDrawnSeed = true;
     }
-    return result;
+    return drawnSeeds.get(seedIndex++).clone();
+  }
+
+  /**
+   * Makes the event's callbacks draw the same seeds when they run again. With new ones, a path that
+   * causes the repetition would be taken less often than its probability says.
+   */
+  public void rewindSeeds() {
+    seedIndex = 0;
   }
 
   /** Sets what resolves {@code send} calls. It stays for later callbacks, and is not copied. */

@@ -2,7 +2,10 @@ package dev.pawl.engine.schedule;
 
 import dev.pawl.protocol.Clock;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Shares one event loop among tenants by deficit round robin on fuel.
@@ -11,7 +14,8 @@ import java.util.Deque;
  * charged in the same way.
  *
  * <p>A long callback is suspended, and gets one slice in each turn. A turn follows at once while
- * any work is ready, so a tenant is slowed only by the work of others, or by its quotas.
+ * any work is ready, so a tenant is slowed only by the work of others, or by its quotas. Suspended
+ * callbacks need slots, which tenants get by fair queuing on the fuel that they use in them.
  */
 public final class Scheduler {
   /** The fuel that a tenant may use in a turn before the others have theirs. */
@@ -25,8 +29,6 @@ public final class Scheduler {
 
   /** A checkpoint's fuel up to this counts only toward the turn's share. */
   private static final long SMALL_CHECKPOINT_FUEL = 1_000;
-
-  private static final long LONG_RUNNING_NANOS = 10_000_000_000L;
 
   private static final int NO_TENANT = -1;
 
@@ -47,9 +49,17 @@ public final class Scheduler {
   private final Clock clock;
   private final CheckpointThrottle throttle;
   private final Deque<Tenant> readyTenants = new ArrayDeque<>();
-  private final int maxSuspendedCount;
+  private final Queue<Tenant> slotWaiters =
+      new PriorityQueue<>(
+          Comparator.<Tenant>comparingLong(tenant -> tenant.slotStartFuel + tenant.lastSlotFuel)
+              .thenComparingInt(Tenant::getId));
+  private final int slotCount;
   private final long maxQueuedBytes;
   private int suspendedCount;
+
+  /** The highest {@link Tenant#slotStartFuel} that has got a slot. */
+  private long virtualSlotFuel;
+
   private long nowNanos;
   private long turn;
   private long usedFuel;
@@ -57,10 +67,10 @@ public final class Scheduler {
   private int lastTenantId = NO_TENANT;
   private long sharedUntilNanos = Long.MIN_VALUE;
 
-  /** At {@code maxSuspendedCount} suspended callbacks, no other can start. It is at least 2. */
-  public Scheduler(Clock clock, int maxSuspendedCount, long memoryBudgetBytes) {
+  /** At most {@code slotCount} suspended callbacks run at a time. */
+  public Scheduler(Clock clock, int slotCount, long memoryBudgetBytes) {
     maxQueuedBytes = getMaxQueuedBytes(memoryBudgetBytes);
-    this.maxSuspendedCount = maxSuspendedCount;
+    this.slotCount = slotCount;
     this.clock = clock;
     readClock();
     throttle = new CheckpointThrottle(memoryBudgetBytes, nowNanos);
@@ -86,11 +96,12 @@ public final class Scheduler {
 
   /** Returns whether the tenant may start a step. */
   public boolean canRun(Tenant tenant) {
-    // Tenants with long callbacks leave room, so that they never keep a short one from starting.
-    boolean isLongRunning = nowNanos < tenant.longRunningUntilNanos;
-    return hasShare(tenant)
-        && tenant.suspendedWork == null
-        && suspendedCount < (isLongRunning ? maxSuspendedCount / 2 : maxSuspendedCount);
+    return hasShare(tenant) && tenant.suspendedWork == null;
+  }
+
+  /** Returns whether work that is suspended now would continue without a wait for a slot. */
+  public boolean hasFreeSlot() {
+    return suspendedCount < slotCount;
   }
 
   private boolean hasShare(Tenant tenant) {
@@ -103,9 +114,21 @@ public final class Scheduler {
       throw new IllegalStateException("tenant " + tenant.getId() + " has suspended work already");
     }
     tenant.suspendedWork = work;
-    tenant.longRunningUntilNanos = nowNanos + LONG_RUNNING_NANOS;
-    suspendedCount++;
-    schedule(tenant);
+    tenant.slotStartFuel = Math.max(virtualSlotFuel, tenant.slotStartFuel + tenant.lastSlotFuel);
+    tenant.isAwaitingSlot = true;
+    slotWaiters.add(tenant);
+    assignSlot();
+  }
+
+  private void assignSlot() {
+    Tenant tenant = hasFreeSlot() ? slotWaiters.poll() : null;
+    if (tenant != null) {
+      suspendedCount++;
+      virtualSlotFuel = Math.max(virtualSlotFuel, tenant.slotStartFuel);
+      tenant.lastSlotFuel = 0;
+      tenant.isAwaitingSlot = false;
+      schedule(tenant);
+    }
   }
 
   public void chargeFuel(Tenant tenant, long fuel) {
@@ -152,7 +175,8 @@ public final class Scheduler {
     for (int remaining = readyTenants.size(); remaining > 0 && usedFuel < fuelLimit; remaining--) {
       Tenant tenant = readyTenants.removeFirst();
       runTenant(tenant);
-      tenant.isScheduled = tenant.suspendedWork != null || !tenant.readyQueues.isEmpty();
+      tenant.isScheduled =
+          !tenant.isAwaitingSlot && (tenant.suspendedWork != null || !tenant.readyQueues.isEmpty());
       if (tenant.isScheduled) {
         readyTenants.add(tenant);
       }
@@ -161,11 +185,15 @@ public final class Scheduler {
   }
 
   private void runTenant(Tenant tenant) {
-    if (tenant.suspendedWork != null && hasShare(tenant) && tenant.suspendedWork.runSlice()) {
-      tenant.suspendedWork = null;
-      tenant.suspendedQueue = null;
-      if (suspendedCount-- >= maxSuspendedCount / 2 && !readyTenants.isEmpty()) {
-        return; // Another tenant may be waiting to start a long callback.
+    if (tenant.suspendedWork != null && !tenant.isAwaitingSlot && hasShare(tenant)) {
+      long previousFuel = usedFuel;
+      boolean hasEnded = tenant.suspendedWork.runSlice();
+      tenant.lastSlotFuel += usedFuel - previousFuel + STEP_FUEL;
+      if (hasEnded) {
+        tenant.suspendedWork = null;
+        tenant.suspendedQueue = null;
+        suspendedCount--;
+        assignSlot();
       }
     }
     while (!tenant.readyQueues.isEmpty() && canRun(tenant)) {

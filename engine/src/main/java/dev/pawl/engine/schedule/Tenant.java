@@ -61,8 +61,13 @@ public final class Tenant {
   /** The queue whose first task has started {@link #suspendedWork}. */
   @Nullable WorkQueue suspendedQueue;
 
-  /** Until when the tenant's next callback is expected to be suspended too. */
-  long longRunningUntilNanos = Long.MIN_VALUE;
+  boolean isAwaitingSlot;
+
+  /** The virtual time at which the tenant's last suspended work was due for its slot. */
+  long slotStartFuel;
+
+  /** The fuel that the last work used in its slot, and so the estimate for the next. */
+  long lastSlotFuel;
 
   public Tenant(int id, TenantMetrics metrics, long nowNanos) {
     this.id = id;

@@ -35,8 +35,8 @@ class SchedulerTest implements Clock {
       long startNanos = nowNanos;
       scheduler.readClock();
       scheduler.runQueuedWork();
-      assertThat(nowNanos - startNanos).isBetween(SLICE_FUEL, 8 * SLICE_FUEL);
-      assertThat(scheduler.canRun(other) || turn < 4 * SLICES_PER_CALLBACK).isTrue();
+      assertThat(nowNanos - startNanos).isBetween(SLICE_FUEL, (turn == 0 ? 9 : 8) * SLICE_FUEL);
+      assertThat(scheduler.canRun(other)).isTrue();
     }
 
     for (Tenant tenant : tenants) {
@@ -46,20 +46,22 @@ class SchedulerTest implements Clock {
   }
 
   @Test
-  void tenantStartsWithinOneLongCallbackWhileAllSuspensionSlotsAreTaken() {
+  void tenantContinuesWithinOneLongCallbackWhileAllSuspensionSlotsAreTaken() {
     List<Tenant> tenants = IntStream.rangeClosed(1, 5).mapToObj(this::createTenant).toList();
     tenants.forEach(
         tenant -> new WorkQueue(scheduler, tenant, _ -> {}).add(new EndlessTask(tenant)));
     Tenant waiting = tenants.getLast();
 
     scheduler.runQueuedWork();
-    assertThat(waiting.getMetrics().fuel().get()).as("fuel while all 4 slots are taken").isZero();
+    assertThat(waiting.getMetrics().fuel().get())
+        .as("fuel while all 4 slots are taken")
+        .isLessThan(2 * SLICE_FUEL);
     for (int turn = 0; turn < SLICES_PER_CALLBACK; turn++) {
       scheduler.readClock();
       scheduler.runQueuedWork();
     }
 
-    assertThat(waiting.getMetrics().fuel().get()).isPositive();
+    assertThat(waiting.getMetrics().fuel().get()).isGreaterThan(2 * SLICE_FUEL);
   }
 
   @Test
