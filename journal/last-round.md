@@ -54,7 +54,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
 | [clients5/03](bug-clients5-03.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
 | [clients5/05](bug-clients5-05.md) | tried and failed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` (fails) |
-| [clients5/09](bug-clients5-09.md) | tried and failed | `ResponseMemoryTest.tenantReadsAListWhileItsReplayRuns` (fails) |
+| [clients5/09](memory-accounts.md#replays) | fixed | `ResponseMemoryTest.tenantReadsAListWhileItsReplayRuns` |
 | [clients8/03](bug-clients8-03.md) | tried and failed | `VehicleDistanceTest.backlogAfterAShortStepIsInserted` (fails) |
 | [clients8/04](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [clients9/02](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
@@ -77,12 +77,12 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [D6](bug-D6.md) | partly fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt` (fails) |
 | [D15](bug-D15.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` |
 | [D16](bug-D15.md) | no bug: the contract in `docs/http.md` | `HttpApiTest.twoRequestsWithoutAnIdentityAreTwoMessages` |
-| [D18](suspected-engine-bugs.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
+| [D18](suspension-slots.md) | fixed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` |
 | [D19](suspected-engine-bugs.md) | tried and failed | `TenantIsolationTest.fullDeadLettersOfOneStreamRefuseNoMessageOfAnother` (fails) |
 | [D23](bug-D23.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.importOfAListingKeepsALaterMessage`, `EtagTest` |
 | [D24](bug-D24.md) | no bug: an upgrade step | `WrongStateTest.replayExposesAStateThatRelease010ComputedWrongly` |
 | [D26](bug-D26.md) | fixed in 0.3.0, see [confirmed commits](confirmed-commits.md) | `SoleVoterDamageTest`, `LostFileTest.damageToACommitJustBeforeACrashIsReported` |
-| [engine9/04](bug-D18.md) | tried and failed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` (fails) |
+| [engine9/04](suspension-slots.md) | fixed | `SuspensionTest.mediumCallbackWaitsForOneLongCallbackAndNotForAll` |
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
 | [engine/14](bug-engine-14.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.missedUpgradeIsOneStepOfTheCurrentBinaryAndConfiguration`, `VersionPropertyTest` |
 | [expelled-member](bug-expelled-member.md) | partly fixed | `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`, `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` (fails) |

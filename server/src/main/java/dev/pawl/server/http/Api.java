@@ -3,6 +3,7 @@ package dev.pawl.server.http;
 import static dev.pawl.server.http.ResponseMemory.CATALOG_BYTES;
 import static dev.pawl.server.http.ResponseMemory.OBJECT_BYTES;
 import static dev.pawl.server.http.ResponseMemory.PAGE_BYTES;
+import static dev.pawl.server.http.ResponseMemory.REPLAY_BYTES;
 import static dev.pawl.server.http.ResponseMemory.REPORT_BYTES;
 import static dev.pawl.server.http.Route.Input.BODY;
 import static dev.pawl.server.http.Route.Input.IDEMPOTENCY_KEY;
@@ -326,7 +327,14 @@ final class Api {
             Route.of(
                 "GET",
                 INSTANCE + "/replay",
-                bindAdmin(InstanceEndpoints::replayInstance, REPORT_BYTES)),
+                bindClient(
+                    (exchange, client) ->
+                        responses.respondInChunks(
+                            exchange,
+                            REPLAY_BYTES,
+                            () ->
+                                InstanceEndpoints.replayInstance(
+                                    exchange, client.getAdmin(exchange))))),
             Route.of(
                     "POST",
                     DEAD_LETTER + "/resubmit",

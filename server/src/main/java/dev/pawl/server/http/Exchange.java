@@ -12,6 +12,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Utf8;
 import dev.pawl.server.config.Pools;
+import dev.pawl.server.rendering.Row;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -27,9 +28,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.SocketTimeoutException;
 import java.security.MessageDigest;
 import java.util.HashMap;
@@ -53,6 +56,8 @@ final class Exchange implements AutoCloseable {
 
   /** Each write has its own timeout, so a slow reader only has to make progress. */
   private static final int MAX_WRITE_BYTES = 64 << 10;
+
+  private static final int CHUNK_BYTES = 64 << 10;
 
   /** The scheme and authority of a target, which a server must accept (RFC 9112, section 3.2.2). */
   private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i)https?://[^/?#]+/?");
@@ -251,24 +256,50 @@ final class Exchange implements AutoCloseable {
     connection.write(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
+  /** Writes {@code body} as it is encoded, so that its text is never in memory as a whole. */
+  void respondInChunks(Row body) throws IOException {
+    writeChunkedHead(
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK), "application/json");
+    Responses.writeJson(
+        body,
+        new BufferedOutputStream(
+            new OutputStream() {
+              @Override
+              public void write(int value) throws IOException {
+                write(new byte[] {(byte) value}, 0, 1);
+              }
+
+              @Override
+              public void write(byte[] bytes, int offset, int length) throws IOException {
+                connection.write(
+                    new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
+              }
+            },
+            CHUNK_BYTES));
+    connection.write(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  private void writeChunkedHead(HttpResponse head, String contentType) throws IOException {
+    head.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    // Proxies often speak HTTP/1.0, which has no chunks: closing the connection ends the body.
+    boolean isChunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    isReusable &= isChunked && !isHead();
+    HttpUtil.setTransferEncodingChunked(head, isChunked);
+    writeHead(head);
+    if (isHead()) {
+      throw new EOFException("the response to HEAD is complete");
+    }
+  }
+
   /** Sends the next part of an event stream, and before the first part the response's head. */
   void writeEvents(byte[] events) throws IOException {
     if (!isStreaming) {
       isStreaming = true;
       connection.startStreaming();
       HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-      head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
       // Otherwise nginx holds events back until its buffer is full.
       head.headers().set("x-accel-buffering", "no");
-      // Proxies often speak HTTP/1.0, which has no chunks: closing the connection ends the stream.
-      boolean isChunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
-      isReusable &= isChunked;
-      HttpUtil.setTransferEncodingChunked(head, isChunked);
-      isReusable &= !isHead();
-      writeHead(head);
-      if (isHead()) {
-        throw new EOFException("the response to HEAD is complete");
-      }
+      writeChunkedHead(head, "text/event-stream");
     }
     connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(events)), isTokenValid);
   }

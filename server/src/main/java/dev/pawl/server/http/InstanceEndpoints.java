@@ -148,12 +148,11 @@ final class InstanceEndpoints {
     return changeInstance(exchange, admin, Change.EVICT);
   }
 
-  static FullHttpResponse replayInstance(Exchange exchange, Admin admin) throws IOException {
+  static Row replayInstance(Exchange exchange, Admin admin) {
     ModulePath path = ModulePath.of(exchange);
     String key = exchange.getPathParameter("key");
     Replay replay = admin.replayInstance(path.tenant(), path.stream(), path.module(), key);
-    return Responses.createJson(
-        Rows.describeReplay(key, replay).add("steps", Rows.describeReplaySteps(replay)));
+    return Rows.describeReplay(key, replay).add("steps", Rows.describeReplaySteps(replay));
   }
 
   static FullHttpResponse rebuildInstance(Exchange exchange, Admin admin) throws IOException {

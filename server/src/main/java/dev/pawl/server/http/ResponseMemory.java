@@ -2,12 +2,14 @@ package dev.pawl.server.http;
 
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
+import dev.pawl.server.rendering.Row;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Charges a response to its tenant from before it is built until it is written. Thread-safe. */
 final class ResponseMemory {
@@ -20,13 +22,20 @@ final class ResponseMemory {
   /** The same for a list or a configuration, which waits for no partition. */
   static final long CATALOG_BYTES = 7 << 20;
 
-  /** The same for a replay, or for a report to which every partition contributes. */
+  /** The steps of a replay, whose JSON is written in chunks. */
+  static final long REPLAY_BYTES = 6 << 20;
+
+  /** A report to which every partition contributes, and twice its JSON. */
   static final long REPORT_BYTES = 16 << 20;
 
   private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(5);
 
   interface ResponseFactory {
     FullHttpResponse createResponse() throws IOException;
+  }
+
+  private interface Action<R> {
+    R run() throws IOException;
   }
 
   private final Pool responses;
@@ -56,17 +65,39 @@ final class ResponseMemory {
     }
   }
 
+  /** Like {@link #respond}, for a body that takes {@code reservedBytes} until it is written. */
+  void respondInChunks(Exchange exchange, long reservedBytes, Supplier<Row> body)
+      throws IOException {
+    runWithReservation(
+        exchange.getPrincipal().tenantId(),
+        reservedBytes,
+        () -> {
+          exchange.respondInChunks(body.get());
+          return exchange;
+        });
+  }
+
   /** The response's size stays charged. */
   FullHttpResponse buildResponse(int tenantId, long reservedBytes, ResponseFactory factory)
+      throws IOException {
+    return runWithReservation(
+        tenantId,
+        reservedBytes,
+        () -> {
+          FullHttpResponse response = factory.createResponse();
+          responses.charge(tenantId, response.content().readableBytes());
+          return response;
+        });
+  }
+
+  private <R> R runWithReservation(int tenantId, long reservedBytes, Action<R> action)
       throws IOException {
     long partitionBytes = reservedBytes == CATALOG_BYTES ? 0 : reservedBytes;
     acquireBytes(partitionReads, tenantId, partitionBytes);
     try {
       acquireBytes(responses, tenantId, reservedBytes);
       try {
-        FullHttpResponse response = factory.createResponse();
-        responses.charge(tenantId, response.content().readableBytes());
-        return response;
+        return action.run();
       } finally {
         releaseBytes(tenantId, reservedBytes);
       }

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 
 /** Creates complete responses. */
@@ -34,11 +35,16 @@ final class Responses {
 
   static FullHttpResponse createJson(Row body) throws IOException {
     ByteArrayBuilder bytes = new ByteArrayBuilder();
-    try (JsonGenerator generator = JSON.createGenerator(new OutputStreamWriter(bytes, UTF_8))) {
+    writeJson(body, bytes);
+    return createResponse(HttpResponseStatus.OK, "application/json", bytes.toByteArray());
+  }
+
+  /** Closes {@code output}. */
+  static void writeJson(Row body, OutputStream output) throws IOException {
+    try (JsonGenerator generator = JSON.createGenerator(new OutputStreamWriter(output, UTF_8))) {
       body.writeJson(generator);
       generator.writeRaw('\n');
     }
-    return createResponse(HttpResponseStatus.OK, "application/json", bytes.toByteArray());
   }
 
   static FullHttpResponse createEmpty() {

@@ -21,7 +21,7 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -207,10 +207,19 @@ public final class Rows {
   }
 
   public static List<Row> describeReplaySteps(Replay replay) {
-    List<Row> steps = new ArrayList<>();
     long firstNumber = replay.stepCount() - replay.steps().size() + 1;
-    replay.steps().forEach(step -> steps.add(describeReplayStep(firstNumber + steps.size(), step)));
-    return steps;
+    // A view, since the rows take several times the memory of the steps.
+    return new AbstractList<>() {
+      @Override
+      public Row get(int index) {
+        return describeReplayStep(firstNumber + index, replay.steps().get(index));
+      }
+
+      @Override
+      public int size() {
+        return replay.steps().size();
+      }
+    };
   }
 
   private static Row describeReplayStep(long number, ReplayStep step) {

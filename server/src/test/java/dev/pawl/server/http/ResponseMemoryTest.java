@@ -8,7 +8,6 @@ import dev.pawl.protocol.Pool;
 import dev.pawl.server.HeapPlan;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
-import dev.pawl.testing.ExpectedFailure;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -42,13 +41,12 @@ class ResponseMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(value = "clients5/09", message = "a list during a replay")
   void tenantReadsAListWhileItsReplayRuns() {
     assertThatCode(
             () ->
                 memory.buildResponse(
                     1,
-                    ResponseMemory.REPORT_BYTES,
+                    ResponseMemory.REPLAY_BYTES,
                     () ->
                         memory.buildResponse(1, ResponseMemory.PAGE_BYTES, Responses::createEmpty)))
         .as("a list during a replay")
