@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
@@ -27,6 +28,7 @@ final class FakeCatalog implements Definitions {
 
   private final Map<Integer, StreamDefinition> streamsById = new HashMap<>();
   private List<Subscription> clusterSubscriptions = List.of();
+  private List<PartitionLoss> losses = List.of();
   private long revision;
   private int lastModuleId;
   private List<StreamOrigin> origins = List.of();
@@ -117,6 +119,21 @@ final class FakeCatalog implements Definitions {
 
   void setHeld(int streamId, boolean isHeld) {
     define(streamId, isHeld, findStream(streamId).modules());
+  }
+
+  void setHeldAfterLoss(int streamId, boolean isHeld) {
+    streamsById.put(streamId, findStream(streamId).withHoldAfterLoss(isHeld));
+    revision++;
+  }
+
+  void setLosses(PartitionLoss... partitionLosses) {
+    losses = List.of(partitionLosses);
+    revision++;
+  }
+
+  @Override
+  public List<PartitionLoss> getLosses() {
+    return losses;
   }
 
   void finishRestore(int streamId, long epochMillis) {

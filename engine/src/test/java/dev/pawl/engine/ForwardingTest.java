@@ -289,8 +289,7 @@ class ForwardingTest {
     fixture.runFor(25);
   }
 
-  private static byte[] encodeFrame(
-      int partition, long previousSequence, long sequence, String script) {
+  static byte[] encodeFrame(int partition, long previousSequence, long sequence, String script) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), ForwardFrames.MESSAGES, partition, 1);
     long outboxId = ForwardFrames.getOutboxId(1, partition);
     MessageCursor.writeHeader(frame, NEXT_STREAM_ID, outboxId, 1, previousSequence, sequence, 0);

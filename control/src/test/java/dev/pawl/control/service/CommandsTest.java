@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRules;
@@ -25,6 +27,7 @@ import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
@@ -241,6 +244,41 @@ class CommandsTest {
 
     assertThatThrownBy(() -> new BackupCommands(new Transaction(catalog)).restoreObjects(request))
         .hasMessageContaining("needs cluster version " + version);
+  }
+
+  @Test
+  void restoredStreamKeepsItsHoldAfterALoss() {
+    setClusterVersion(4);
+    var begin =
+        new BeginRestore(
+            List.of(new SavedTenant(1, "saved", Quotas.DEFAULT, List.of())),
+            List.of(new StreamOrigin(1, 1, 0, 1, 2, List.of())));
+    var ids = commit(transaction -> new BackupCommands(transaction).beginRestore(begin));
+    int streamId = ids.firstStreamIds().getFirst();
+    var stream = new StreamDefinition(streamId, 0, "saved", "s", false, List.of(), List.of());
+    var streams = List.of(stream.withHoldAfterLoss(true));
+    var request = new RestoreObjects(ids.firstTenantId(), List.of(), streams, List.of());
+
+    commit(transaction -> new BackupCommands(transaction).restoreObjects(request));
+
+    assertThat(catalog.findStream(streamId).isHeldAfterLoss()).isTrue();
+  }
+
+  @Test
+  void catalogPinsANodesLastCertificatesFromClusterVersion4() {
+    Transaction transaction = new Transaction(catalog);
+    transaction.put(new NodeRow(new NodeSpec(9, "host:1", ""), NodeState.ACTIVE));
+    transaction.put(catalog.getCluster().withClusterVersion(3));
+    new NodeCommands(transaction).pinCertificate(9, "early");
+    assertThat(transaction.getCatalog().getCertificateFingerprints(9)).isEmpty();
+    transaction.put(catalog.getCluster().withClusterVersion(4));
+
+    for (String fingerprint : "a b c d e f g h i i".split(" ", -1)) {
+      new NodeCommands(transaction).pinCertificate(9, fingerprint);
+    }
+
+    assertThat(transaction.getCatalog().getCertificateFingerprints(9))
+        .containsExactly("i", "h", "g", "f", "e", "d", "c", "b");
   }
 
   @Test

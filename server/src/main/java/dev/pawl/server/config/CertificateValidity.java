@@ -1,7 +1,7 @@
 package dev.pawl.server.config;
 
-import dev.pawl.control.catalog.Secrets;
 import dev.pawl.protocol.NodeTrustManager;
+import dev.pawl.protocol.Sha256;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -31,7 +31,7 @@ public record CertificateValidity(Instant start, Instant end, String fingerprint
       return new CertificateValidity(
           Collections.max(chain.stream().map(link -> link.getNotBefore().toInstant()).toList()),
           Collections.min(chain.stream().map(link -> link.getNotAfter().toInstant()).toList()),
-          Secrets.computeSha256(chain.getFirst().getEncoded()));
+          Sha256.computeHex(chain.getFirst().getEncoded()));
     } catch (CertificateException e) {
       throw new IOException("cannot load " + tls.certificate() + ": " + e.getMessage(), e);
     }

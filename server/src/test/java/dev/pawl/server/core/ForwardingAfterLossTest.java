@@ -14,10 +14,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** A source sends its messages again after an accepted loss, into a pipeline of two streams. */
 class ForwardingAfterLossTest {
+  private static final String UPGRADE_TAG = "starts-at-cluster-version-3";
   private static final String SENDER_KEY = "sender";
 
   /** Forwards an empty message to the stream "counts", with the two-byte payload as its key. */
@@ -43,28 +46,56 @@ class ForwardingAfterLossTest {
         (func (export "on_message") (call $state_resize (i32.add (call $state_size) (i32.const 1)))))
       """;
 
-  private final TestCluster cluster = TestCluster.createHealthy(7, 14);
-  private final TestStream counts = new TestStream(cluster, "acme", "counts", COUNTER_WAT);
-  private final TestStream inputs = new TestStream(cluster, "acme", "inputs", RELAY_WAT);
-  private final TestStream unrelated = new TestStream(cluster, "acme", "unrelated", COUNTER_WAT);
-  private final List<List<Integer>> replicaIds =
-      cluster.callNode(1, new GetRouting()).replicaIdsByGroup();
-  private final List<Integer> senderIds = replicaIds.get(inputs.getPartition(SENDER_KEY));
+  private final TestCluster cluster = new TestCluster(0);
+  private TestStream counts;
+  private TestStream inputs;
+  private TestStream unrelated;
+  private List<Integer> senderIds;
+  private List<Integer> destinationIds;
 
   /** Its partition shares no node with the sender's. */
-  private final String countKey =
-      IntStream.range(10, 100)
-          .mapToObj(Integer::toString)
-          .filter(key -> Collections.disjoint(replicaIds.get(counts.getPartition(key)), senderIds))
-          .findFirst()
-          .orElseThrow();
-
-  private final List<Integer> destinationIds = replicaIds.get(counts.getPartition(countKey));
+  private String countKey;
 
   @BeforeEach
-  void forwardOneMessage() {
+  void forwardOneMessage(TestInfo test) {
+    if (test.getTags().contains(UPGRADE_TAG)) {
+      cluster.maxClusterVersionsByNode.put(7, 3);
+    }
+    IntStream.rangeClosed(1, 7).forEach(cluster::start);
+    cluster.callNode(1, TestCluster.createInit(14, 1, 2, 3, 4, 5, 6, 7));
+    cluster.waitUntilHealthy();
+    counts = new TestStream(cluster, "acme", "counts", COUNTER_WAT);
+    inputs = new TestStream(cluster, "acme", "inputs", RELAY_WAT);
+    unrelated = new TestStream(cluster, "acme", "unrelated", COUNTER_WAT);
+    List<List<Integer>> replicaIds = cluster.callNode(1, new GetRouting()).replicaIdsByGroup();
+    senderIds = replicaIds.get(inputs.getPartition(SENDER_KEY));
+    countKey =
+        IntStream.range(10, 100)
+            .mapToObj(Integer::toString)
+            .filter(
+                key -> Collections.disjoint(replicaIds.get(counts.getPartition(key)), senderIds))
+            .findFirst()
+            .orElseThrow();
+    destinationIds = replicaIds.get(counts.getPartition(countKey));
+
     assertThat(sendInput(0)).isEqualTo(1);
     assertThat(counts.getState(countKey)).hasSize(1);
+  }
+
+  @Test
+  @Tag(UPGRADE_TAG)
+  void upgradeHoldsNothingForAnEarlierLossButForTheNextOne() {
+    loseDisks(senderIds);
+    cluster.kill(7);
+    cluster.maxClusterVersionsByNode.clear();
+    cluster.start(7);
+    cluster.waitUntil(status -> status.clusterVersion() == 4 && status.isHealthy());
+
+    assertThat(sendInput(0)).isEqualTo(1);
+    assertThat(listHeldStreams()).isEmpty();
+
+    loseDisks(destinationIds);
+    assertThat(listHeldStreams()).containsExactly("counts", "inputs");
   }
 
   @Test

@@ -50,6 +50,7 @@ final class DataLossPipeline {
   private final List<PipelineMessage> roots = new ArrayList<>();
   private final long maxNewIntervalMillis;
   private int chainLimit = MAX_CHAIN_COUNT;
+  private boolean isAuditing;
 
   /** Creates the tenant and its streams, and starts to send. */
   DataLossPipeline(
@@ -76,7 +77,7 @@ final class DataLossPipeline {
    * @return whether the pipeline is whole, and continues. Otherwise its streams were lost or held
    */
   boolean audit() {
-    chainLimit = 0;
+    isAuditing = true;
     for (int drainCount = 0; drainCount < MAX_DRAIN_COUNT; drainCount++) {
       List<StreamDefinition> streams = listStreams();
       if (streams.size() < streamIdsByName.size()) {
@@ -90,6 +91,7 @@ final class DataLossPipeline {
         client.close();
         return false;
       } else if (listMissingMessages().isEmpty()) {
+        isAuditing = false;
         chainLimit = roots.size() + MAX_CHAIN_COUNT;
         return true;
       }
@@ -145,7 +147,7 @@ final class DataLossPipeline {
   }
 
   private void sendNewChains() {
-    if (roots.size() < chainLimit) {
+    if (!isAuditing && roots.size() < chainLimit) {
       send(addChain());
     }
     client.scheduleWithin(maxNewIntervalMillis, this::sendNewChains);
@@ -196,6 +198,9 @@ final class DataLossPipeline {
           @Override
           public void onFailure(Failure failure) {
             Client.requireExpected(root, failure);
+            if (isAuditing) {
+              client.scheduleRetry(() -> send(root));
+            }
           }
         });
   }
