@@ -9,3 +9,5 @@
 - **No complete fix is possible.** A timer's send has no input, and a client with no named source resends under a new identity. A message that its destination lost exists nowhere, since the outbox dropped it at the acknowledgement.
 - **Mitigation:** `pawl cluster status --pipelines` names each pair of streams with a surviving mark of forwarded messages, and `proceed-without --accept-data-loss` prints that command. The override cannot list them itself, since the partitions may not serve yet.
 - **Test:** `ForwardingAfterLossTest.resentMessageIsForwardedOnce`, an expected failure, shows the duplicate. `ClusterCommandsTest.statusNamesThePipelinesAfterAnAcceptedLoss` covers the list.
+
+Release 0.3.0 does not repair such a pipeline, but finds and holds it; see [held pipelines](held-pipelines.md).

@@ -7,3 +7,11 @@
 - **Tried and failed: a replaced authority.** Sending the notice without checking the certificate reached such a node, but broke the promise that every TLS connection verifies its host, so it was removed. Keeping the old authority for notices would trust one that the operator has withdrawn.
 - **Cost and limits.** A greeting holds about the newest 15, and is sent only when a connection opens. The fix for added nodes was tested on real sockets, but not on separate processes.
 - **Test.** `PeerLinkTest.nodeWithReplacedSecretReceivesEpoch` and `nodeAddedAfterRotationPresentsEpoch`. `nodeOfAReplacedAuthorityReceivesEpoch` is an expected failure.
+
+## Pinned certificates, in 0.3.0
+
+Each node reports its certificate's SHA-256 in its heartbeat, and the catalog keeps the last eight per node, also after its removal. If the peer handshake fails before the greeting, the notice is sent on a connection
+that accepts only those fingerprints. So the host is still verified, by a record that the node made while it was trusted, and the withdrawn authority can vouch for nobody. That connection carries one signed epoch, and nothing that it returns is read.
+
+The design named only the epochs of replaced secrets. An authority can be replaced without the secret, so the notices also take turns with the current one; the test has both cases, and one with another fingerprint.
+A node that last ran below cluster version 4 has no pin.

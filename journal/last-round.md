@@ -28,7 +28,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 ## Untried leads
 
 - **History:** a former voter that a cancelled drain takes back. Some rebuilds failed in mixed clusters after moves at cluster version 2, which copies no history; that cause is not confirmed.
-- **Core:** 16 failed handovers of a stopping leader in 0.5 s; `EpochStarter` beside a very slow download of the catalog; an override that drops catalog changes after an entry of `VersionCollector`; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
+- **Core:** 16 failed handovers of a stopping leader in 0.5 s; `EpochStarter` beside a very slow download of the catalog; handovers for stalls and cold leaders beside an expired certificate; a crash inside `Quarantine.addSegments`.
 - **Copies of a cluster:** the catalog elected no leader after a move whose `set-address` commands ran, against the manual, while a learner or a voter that had missed a removal was stopped (seen on real processes, cause unknown); a dead member that is given its unchanged address; one empty disk beside one that missed a `node add`; proposals that never expire; `http-address` and `bind-address` after `set-address`; a directory in which an older release removed nodes; `node remove --data-dir` with another cluster's `--address`.
 - **Timers:** an outage note that an older release never closes, or that a new leader drops before its catalog has the stream; reads while that note waits for a full volume.
 - **Memory and space:** forwarding's `ANSWER` frames, which are in no pool; `UsageTotals` when streams are created and removed repeatedly; storage quotas at their defaults; queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
@@ -49,7 +49,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [budgets11/01](bug-budgets11-01.md) | partly fixed | `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`, `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` (fails) |
 | [budgets11/02](bug-budgets11-02.md) | not reached | None |
 | [budgets11/03](bug-budgets11-03.md) | not reached | None |
-| [C6](bug-C6.md) | partly fixed | `DataLossTest.idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss`, `DataLossTest.idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused` (fails), `DataLossTest.unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber` (fails) |
+| [C6](bug-C6.md) | fixed | `DataLossTest.incarnationThatMayReuseIdsRefusesThoseOfItsSibling`, `DataLossTest.unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber`, `ClusterBindingTest.clientFollowsADescendantIncarnationButNotASibling` |
 | [C9](bug-C9.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `NamedSourceTest.openSucceedsOnlyOnceItHasFencedTheEarlierProducerInEveryPartition` |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
 | [clients5/03](bug-clients5-03.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
@@ -72,7 +72,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core10/02](bug-core10-02.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `CompleteHistoryTest.replacedDiskThatItsLeaderNeedsToCommitGetsEveryInput` |
 | [core10/03](bug-core10-03.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` |
 | [core10/06](bug-core10-06.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` |
-| [core/03](bug-core-03.md) | tried and failed | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails), `ClusterCommandsTest.statusNamesThePipelinesAfterAnAcceptedLoss` |
+| [core/03](bug-core-03.md) | fixed | `ForwardingAfterLossTest.resentMessageIsRefusedUntilTheLossIsAccepted`, `SimulationTest.keepsEveryInvariantAcrossAcceptedLosses` |
 | [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
 | [D6](bug-D6.md) | partly fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt` (fails) |
 | [D15](bug-D15.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` |
@@ -110,16 +110,16 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
 | [leads5/09](bug-leads5-09.md) | no bug: outside the failure model | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers`, `OldDiskTest.diskAndConfigurationFromBeforeTheClusterGrewRestartAClusterOfOne` |
 | [leads/07](bug-leads-07.md) | no bug: an upgrade step | `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `DeadLettersTest.messageRunsInAModuleThatWasResetBeforeClusterVersion3` |
-| [loss6/02](bug-loss6-02.md) | partly fixed | `DataLossTest.acceptedLossAppliesNoRemovalThatAnIsolatedLeaderReceived`, `DataLossTest.deposedCatalogLeaderDropsItsUncommittedRemoval`, `DataLossTest.crashedCatalogLeaderDropsItsUncommittedRemoval` (fails) |
+| [loss6/02](bug-loss6-02.md) | fixed | `DataLossTest.acceptedLossAppliesNoRemovalThatTheLostSuccessorDidNotApply`, `DecisionsTest` |
 | [loss9/02](bug-loss9-02.md) | partly fixed | `AvailabilityTest.overrideIsRefusedForARunningNodeWithAnExpiredCertificate`, `AvailabilityTest.groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate` (fails) |
 | [missed-thefts](bug-missed-thefts.md) | tried and failed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
-| [operator2/04](bug-operator2-04.md) | tried and failed | `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpoch` (fails) |
+| [operator2/04](bug-operator2-04.md) | fixed | `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpochOnlyWithAPinnedCertificate` |
 | [operator2/09](bug-operator2-09.md) (D17) | partly fixed | `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`, `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails) |
 | [operator5/06](bug-operator5-06.md) | no bug: an upgrade step | `BackupRacesTest.restoreOfABackupWithNoTimeContinuesFromTheClocks` |
 | [pending-upgrade-engine](bug-pending-upgrade-engine.md) | not reproduced | None |
 | [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
 | [simulator/02](bug-simulator-02.md) | fixed | `InterruptedInitTest.reportsNoClusterThatACrashUndoes` |
-| [simulator/03](bug-simulator-03.md) | not reached | None |
+| [simulator/03](bug-simulator-03.md) | fixed | `DelayedChangeTest.isolatedLeaderGivesNoFinalRefusalOfAnInvalidModule` |
 | [storage6/02](bug-storage6-02.md) | fixed in 0.3.0, see [salvage](salvage.md) | `SalvageTest`, `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog` |
 | [tools6/04](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
@@ -396,7 +396,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator/09](bug-operator-09.md) | fixed | `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut` |
 | [outage-note-restart](bug-outage-note-restart.md) | fixed | `TimeTest.newLeaderHoldsTimersForTheOutageOfAStream`, `TimeTest.flushAndRestartKeepTheHoldOfAPartition` |
 | [outgoing-replica-status](bug-outgoing-replica-status.md) | fixed | `HistoryCopyWaitTest.statusCountsARecoveringReplicaThatAMoveReplaces` |
-| [pipelines-mixed-cluster](bug-pipelines-mixed-cluster.md) | fixed | `PipelineReportTest.refusalByAnEarlierReleaseNamesTheUpgrade` |
+| [pipelines-mixed-cluster](bug-pipelines-mixed-cluster.md) | fixed | None: `--pipelines` now reads only the catalog |
 | [port-collision](bug-port-collision.md) | fixed | `PortsTest.portsOnWhichNothingListensYetAreNotReturnedAgain` |
 | [quarantine-space](bug-quarantine-space.md) | fixed | `LostFileTest.quarantineOnAFullVolumeWaitsForSpace` |
 | [regexp-captures](bug-sandbox-04.md) | fixed | `ScriptConformanceTest.generatedExpressionsMatchNode` |
