@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryStore implements ObjectStore {
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /** A scheme, or what is left of {@code s3://} after a typing error. */
+  private static final Pattern URL_LIKE =
+      Pattern.compile("(?i)://|^\\s*([a-z][a-z0-9+.-]*:|s3;?//)");
+
   private final Path root;
 
   DirectoryStore(String directory) {
-    if (directory.isEmpty() || directory.contains("://")) {
+    if (directory.isEmpty() || URL_LIKE.matcher(directory).find()) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
-          "target '%s' is neither a directory nor s3://BUCKET/PREFIX".formatted(directory));
+          "target '%s' is neither a directory nor s3://BUCKET/PREFIX; start the name of such a directory with ./"
+              .formatted(directory));
     }
     root = Path.of(directory).toAbsolutePath();
   }

@@ -23,6 +23,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Deletes an object durably, with all its versions, if it exists. */
   void deleteObject(String name);
 
+  /** Like {@link #deleteObject}, but an object that cannot be deleted for good stays readable. */
+  default void deleteUnlessLocked(String name) {
+    deleteObject(name);
+  }
+
   /** Deletes the versions that earlier deletions have left of matching objects. */
   default void purgeDeletedObjects(String directory, Predicate<String> isMatchingName) {}
 

@@ -181,7 +181,7 @@ final class Repository {
     }
     unusedNames.removeAll(usedNames);
     leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
-    oldIds.forEach(id -> store.deleteObject(MANIFESTS + id));
+    oldIds.forEach(id -> store.deleteUnlessLocked(MANIFESTS + id));
     // A restore writes its lease and then reads its manifest, and this does the opposite.
     leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
     if (fullId != null

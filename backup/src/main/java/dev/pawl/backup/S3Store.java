@@ -70,9 +70,11 @@ final class S3Store implements ObjectStore {
   @Override
   public byte @Nullable [] readObject(String name) {
     try {
-      return client
-          .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
-          .asByteArrayUnsafe();
+      var object = client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name));
+      if (object.response().versionId() != null) {
+        isVersioned = true;
+      }
+      return object.asByteArrayUnsafe();
     } catch (NoSuchKeyException _) {
       return null;
     } catch (SdkException e) {
@@ -103,6 +105,20 @@ final class S3Store implements ObjectStore {
         isVersioned = true;
         deleteVersions(key);
       }
+    } catch (SdkException e) {
+      throw convertError(e);
+    }
+  }
+
+  /** A deletion without a version always succeeds, and would hide a locked version. */
+  @Override
+  public void deleteUnlessLocked(String name) {
+    if (!isVersioned) {
+      deleteObject(name);
+      return;
+    }
+    try {
+      deleteVersions(prefix + name);
     } catch (SdkException e) {
       throw convertError(e);
     }

@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import com.sun.net.httpserver.HttpServer;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,17 @@ class ObjectStoreTest {
   /** Exceeds one page of an S3 listing. */
   private static final int OBJECT_COUNT = 1_010;
 
+  private static final String ROLE_RESPONSE =
+      """
+      <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult>
+        <Credentials>
+          <AccessKeyId>ROLEKEY</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
+          <SessionToken>token</SessionToken><Expiration>2999-01-01T00:00:00Z</Expiration>
+        </Credentials>
+        <AssumedRoleUser><Arn>arn:aws:sts::123456789012:assumed-role/backup/pawl</Arn></AssumedRoleUser>
+      </AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>
+      """;
+
   @TempDir Path directory;
 
   @Test
@@ -37,7 +50,16 @@ class ObjectStoreTest {
 
   @Test
   void refusesOtherSchemes() {
-    for (String target : List.of("", "s3://", "gs://bucket/prefix")) {
+    for (String target :
+        List.of(
+            "",
+            "s3://",
+            "gs://bucket/prefix",
+            "s3:/bucket",
+            "s3:bucket",
+            "S3://bucket",
+            " s3:/bucket",
+            "s3//bucket")) {
       assertThatThrownBy(() -> ObjectStore.open(target)).isInstanceOf(PawlException.class);
     }
   }
@@ -52,6 +74,7 @@ class ObjectStoreTest {
 
       checkStore("s3://bucket/some/prefix", OBJECT_COUNT);
       checkVersionedBucket();
+      checkLockedBucket();
       try (ObjectStore store = ObjectStore.open("s3://missing/prefix")) {
         assertThatThrownBy(() -> store.listNames("data/"))
             .hasMessageContaining("s3://missing/prefix");
@@ -88,9 +111,45 @@ class ObjectStoreTest {
     assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
   }
 
+  @Test
+  void signsWithTheKeyOfAnAssumedRole() throws IOException {
+    Properties savedProperties = (Properties) System.getProperties().clone();
+    List<String> authorizations = new CopyOnWriteArrayList<>();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          authorizations.addAll(
+              exchange.getRequestHeaders().getOrDefault("Authorization", List.of()));
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(200, 0);
+          if (exchange.getRequestMethod().equals("POST")) {
+            exchange.getResponseBody().write(ROLE_RESPONSE.getBytes(UTF_8));
+          }
+          exchange.close();
+        });
+    server.start();
+    configureSdk(server.getAddress().getPort());
+    System.clearProperty("aws.accessKeyId");
+    System.setProperty("aws.roleArn", "arn:aws:iam::123456789012:role/backup");
+    System.setProperty(
+        "aws.webIdentityTokenFile",
+        Files.writeString(directory.resolve("token"), "token").toString());
+    try (ObjectStore store = ObjectStore.open("s3://bucket")) {
+      store.writeObject("data/1", new byte[1]);
+    } finally {
+      server.stop(0);
+      System.setProperties(savedProperties);
+    }
+
+    assertThat(authorizations).singleElement().asString().contains("Credential=ROLEKEY/");
+  }
+
   private static void configureSdk(int port) {
     System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + port);
     System.setProperty("aws.region", "us-east-1");
+    System.setProperty("aws.disableEc2Metadata", "true");
     System.setProperty("aws.accessKeyId", "key");
     System.setProperty("aws.secretAccessKey", "secret");
   }
@@ -110,12 +169,38 @@ class ObjectStoreTest {
       store.writeObject("data/2", new byte[1]);
       client.deleteObject(request -> request.bucket("versioned").key("data/2"));
 
+      store.writeObject("data/3", new byte[1]);
+
       store.deleteObject("data/1");
+      store.deleteUnlessLocked("data/3");
       store.purgeDeletedObjects("data/", _ -> true);
 
       assertThat(client.listObjectVersions(request -> request.bucket("versioned")).versions())
           .extracting(version -> version.key())
           .containsExactly("data/10");
+    }
+  }
+
+  private static void checkLockedBucket() {
+    try (S3Client client = S3Client.builder().forcePathStyle(true).build();
+        ObjectStore store = ObjectStore.open("s3://locked")) {
+      client.createBucket(request -> request.bucket("locked").objectLockEnabledForBucket(true));
+      client.putObjectLockConfiguration(
+          request ->
+              request
+                  .bucket("locked")
+                  .objectLockConfiguration(
+                      lock ->
+                          lock.objectLockEnabled("Enabled")
+                              .rule(
+                                  rule ->
+                                      rule.defaultRetention(it -> it.mode("COMPLIANCE").days(1)))));
+      store.writeObject("manifests/1", new byte[1]);
+
+      assertThatThrownBy(() -> store.deleteUnlessLocked("manifests/1"))
+          .isInstanceOf(UncheckedIOException.class);
+
+      assertThat(store.readObject("manifests/1")).hasSize(1);
     }
   }
 
@@ -151,6 +236,7 @@ class ObjectStoreTest {
                 "-master.telemetry=false",
                 "-master.peers=none",
                 "-master.volumeSizeLimitMB=64",
+                "-volume.max=40",
                 "-s3.port.iceberg=0"));
     List<ServerSocket> sockets = new ArrayList<>();
     for (String service : List.of("s3", "master", "volume", "filer")) {
