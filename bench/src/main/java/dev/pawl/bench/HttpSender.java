@@ -34,7 +34,7 @@ final class HttpSender {
       List<HttpNodeClient.Endpoint> tenantEndpoints) {}
 
   /** Identifies a message by its key, and its position among those of the key. */
-  private record MessageId(int key, int ordinal) {}
+  private record Report(int key, int ordinal, long sendTimeNanos) {}
 
   private final Workload workload;
   private final SendHistory history;
@@ -69,7 +69,7 @@ final class HttpSender {
       int endIndex = Math.min(start + PRELOAD_BATCH_SIZE, history.getKeyCount());
       client.sendMessages(
           targets.batchEndpoint(),
-          encodeBatch(takeMessages(IntStream.range(start, endIndex)), Timeline.UNTIMED),
+          encodeBatch(takeMessages(IntStream.range(start, endIndex), Timeline.UNTIMED)),
           null);
     }
   }
@@ -92,19 +92,20 @@ final class HttpSender {
     long dueNanos =
         timeline.warmUpStartNanos() + ThreadLocalRandom.current().nextLong(intervalNanos + 1);
     kills.start();
-    List<MessageId> previous = List.of();
+    List<Report> previous = List.of();
     while (dueNanos < timeline.endNanos()) {
       if (isPaced && Timeline.getNowNanos() > timeline.endNanos() + MAX_OVERTIME_NANOS) {
         unsentCount =
             Math.ceilDiv(timeline.endNanos() - dueNanos, intervalNanos) * options.batchSize();
         return;
       }
-      List<MessageId> messages =
-          takeMessages(IntStream.generate(selector::selectIndex).limit(options.batchSize()));
+      List<Report> messages =
+          takeMessages(
+              IntStream.generate(selector::selectIndex).limit(options.batchSize()), dueNanos);
       sendBatch(previous, messages, dueNanos);
       long nowNanos = Timeline.getNowNanos();
       synchronized (recorder) {
-        for (MessageId message : messages) {
+        for (Report message : messages) {
           recorder.recordCompletion(
               workload.getTenant(message.key()), dueNanos, /* isAcknowledged= */ true, nowNanos);
         }
@@ -134,13 +135,13 @@ final class HttpSender {
   }
 
   /** After a kill, a broker delivers the unconfirmed messages again, in other batches. */
-  private void sendBatch(List<MessageId> previous, List<MessageId> messages, long dueNanos)
+  private void sendBatch(List<Report> previous, List<Report> messages, long dueNanos)
       throws IOException, InterruptedException {
     HttpNodeClient.Endpoint endpoint =
         options.usesTenantTokens()
             ? targets.tenantEndpoints().get(workload.getTenant(messages.getFirst().key()))
             : targets.batchEndpoint();
-    byte[] batch = encodeBatch(messages, dueNanos);
+    byte[] batch = encodeBatch(messages);
     Timeline.sleepUntil(dueNanos);
     if (kills.pollKill()) {
       client.abandonSend(endpoint, batch);
@@ -148,28 +149,28 @@ final class HttpSender {
       batch =
           encodeBatch(
               Stream.concat(previous.stream().skip(previous.size() / 2), messages.stream())
-                  .toList(),
-              dueNanos);
+                  .toList());
     }
     client.sendMessages(
         endpoint, batch, options.usesIdempotencyKeys() ? UUID.randomUUID().toString() : null);
   }
 
-  private List<MessageId> takeMessages(IntStream keyIndexes) {
+  private List<Report> takeMessages(IntStream keyIndexes, long sendTimeNanos) {
     return keyIndexes
-        .mapToObj(index -> new MessageId(history.getKey(index), history.takeOrdinal(index)))
+        .mapToObj(
+            index -> new Report(history.getKey(index), history.takeOrdinal(index), sendTimeNanos))
         .toList();
   }
 
-  private byte[] encodeBatch(List<MessageId> messages, long sendTimeNanos) throws IOException {
+  private byte[] encodeBatch(List<Report> messages) throws IOException {
     byte[] payload = new byte[workload.getPayloadSize()];
     body.reset();
     try (JsonGenerator json = ResultFormat.JSON.createGenerator(body)) {
       json.writeStartArray();
-      for (MessageId message : messages) {
+      for (Report message : messages) {
         int key = message.key();
         int ordinal = message.ordinal();
-        workload.writePayload(key, ordinal, sendTimeNanos, payload);
+        workload.writePayload(key, ordinal, message.sendTimeNanos(), payload);
         json.writeStartObject();
         if (!targets.streamPaths().isEmpty()) {
           json.writeStringField("stream", targets.streamPaths().get(workload.getTenant(key)));
