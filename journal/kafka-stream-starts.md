@@ -1,5 +1,7 @@
 # Which Kafka records belong to which stream
 
+This describes release 0.2.0. [kafka-bindings-in-pawl](kafka-bindings-in-pawl.md) replaces it.
+
 Three patches of the source's stream bindings each caused new bugs, so `BindingHistory` replaces their special cases with one rule.
 
 **Invariant.** A stream's *original* is the stream itself or, after any number of restores, the one that was first backed up. For each Kafka partition and name,

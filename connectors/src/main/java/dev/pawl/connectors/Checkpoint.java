@@ -1,13 +1,18 @@
 package dev.pawl.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The claim that every record of a Kafka partition from {@code firstOffset} up to {@code position}
@@ -17,6 +22,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * <pre>
  * version 1: TOPIC_ID
  * version 2: 2 TOPIC_ID FIRST_OFFSET IS_FIRST_OFFSET_ASSUMED HISTORY_ID EPOCH_END...
+ * version 3: 3 TOPIC_ID FIRST_OFFSET IS_FIRST_OFFSET_ASSUMED HISTORY_ID
+ *            ROUTING SETTLED_END BOUND VERIFIED_END LEADER_EPOCH SAMPLES EPOCH_END...
  * </pre>
  *
  * @param position a {@link LogPosition}, whose leader epoch identifies the log. It has no epoch
@@ -28,6 +35,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  *     acknowledged
  * @param epochEnds the positions at which the last leader epochs before {@code position} ended,
  *     latest first. They show where a log diverges that has lost the epoch of {@code position}
+ * @param leaderEpoch the latest in which a source has verified the log, or {@link
+ *     LogPosition#NO_EPOCH}
  */
 record Checkpoint(
     String topicId,
@@ -35,7 +44,25 @@ record Checkpoint(
     long firstOffset,
     boolean isFirstOffsetAssumed,
     long historyId,
-    List<Long> epochEnds) {
+    List<Long> epochEnds,
+    Delivery delivery,
+    int leaderEpoch,
+    RecordSamples samples) {
+  /**
+   * How far records were ever delivered, whatever the current position.
+   *
+   * @param routing see {@link RecordRouter#describeOption}; empty if an earlier release stored none
+   * @param settledEnd the highest position of any checkpoint since Kafka last lost records
+   * @param bound see {@link DeliveryBound}
+   * @param verifiedEnd the lowest end of the samples at any start since the checkpoint last reached
+   *     the earlier owners' bound, or {@link LogPosition#NONE}. Only marks show what came after it
+   */
+  record Delivery(String routing, long settledEnd, long bound, long verifiedEnd) {
+    Delivery withSettledEnd(long position) {
+      return new Delivery(routing, position, bound, verifiedEnd);
+    }
+  }
+
   /**
    * The {@code historyId} of a partition of which no record has been sent, so that no history can
    * have lost one. No history has this id.
@@ -44,8 +71,10 @@ record Checkpoint(
 
   private static final int MAX_EPOCH_END_COUNT = 32;
   private static final Pattern VERSION_1 = Pattern.compile("[\\w-]{22}");
-  private static final Pattern VERSION_2 =
-      Pattern.compile("2 [\\w-]{22} \\d{1,18} (true|false) \\d{1,18}( \\d{1,19})*");
+  private static final Pattern VERSIONS_2_AND_3 =
+      Pattern.compile(
+          "(2|3) [\\w-]{22} \\d{1,18} (true|false) \\d{1,18}"
+              + "( \\S+( \\d{1,19}){3} -?\\d{1,9} \\d+:[-\\d:,]+)?( \\d{1,19})*");
 
   Checkpoint {
     epochEnds =
@@ -56,9 +85,35 @@ record Checkpoint(
             .toList();
   }
 
+  /** Returns the checkpoint of a partition that no source has read. */
+  static Checkpoint createFirst(String topicId, long offset) {
+    long position = LogPosition.of(LogPosition.NO_EPOCH, offset);
+    return createUnsampled(topicId, position, offset, offset > 0, ANY_HISTORY_ID, List.of())
+        .withBound(0);
+  }
+
+  private static Checkpoint createUnsampled(
+      String topicId,
+      long position,
+      long firstOffset,
+      boolean isFirstOffsetAssumed,
+      long historyId,
+      List<Long> epochEnds) {
+    return new Checkpoint(
+        topicId,
+        position,
+        firstOffset,
+        isFirstOffsetAssumed,
+        historyId,
+        epochEnds,
+        new Delivery("", position, LogPosition.NONE, LogPosition.NONE),
+        LogPosition.NO_EPOCH,
+        RecordSamples.startAt(position));
+  }
+
   /** Returns whether a source wrote {@code offset}. An operator's reset leaves no metadata. */
-  static boolean isCheckpoint(OffsetAndMetadata offset) {
-    return !offset.metadata().isEmpty();
+  static boolean isCheckpoint(@Nullable OffsetAndMetadata offset) {
+    return offset != null && !offset.metadata().isEmpty();
   }
 
   static boolean isVersion1(OffsetAndMetadata offset) {
@@ -68,27 +123,50 @@ record Checkpoint(
   static Checkpoint parse(OffsetAndMetadata offset) {
     long position = LogPosition.of(offset);
     if (isVersion1(offset)) {
-      return new Checkpoint(offset.metadata(), position, 0, false, 0, List.of());
+      return createUnsampled(offset.metadata(), position, 0, false, 0, List.of());
     }
-    if (!VERSION_2.matcher(offset.metadata()).matches()) {
+    if (!VERSIONS_2_AND_3.matcher(offset.metadata()).matches()) {
       throw new PawlException(
           ErrorCode.SOURCE_MISMATCH,
           "the group's offset has the metadata '%s', which this version of Pawl did not write; use a --name that no other consumer uses"
               .formatted(offset.metadata()));
     }
     String[] fields = offset.metadata().split(" ", -1);
-    return new Checkpoint(
-        fields[1],
-        position,
-        Long.parseLong(fields[2]),
-        Boolean.parseBoolean(fields[3]),
-        Long.parseLong(fields[4]),
-        Arrays.stream(fields).skip(5).map(Long::valueOf).toList());
+    boolean isVersion2 = fields[0].equals("2");
+    Checkpoint checkpoint =
+        createUnsampled(
+            fields[1],
+            position,
+            Long.parseLong(fields[2]),
+            Boolean.parseBoolean(fields[3]),
+            Long.parseLong(fields[4]),
+            Arrays.stream(fields).skip(isVersion2 ? 5 : 11).map(Long::valueOf).toList());
+    return isVersion2
+        ? checkpoint
+        : checkpoint
+            .withDelivery(
+                new Delivery(
+                    URLDecoder.decode(fields[5], UTF_8),
+                    Long.parseLong(fields[6]),
+                    Long.parseLong(fields[7]),
+                    Long.parseLong(fields[8])))
+            .withSamples(Integer.parseInt(fields[9]), RecordSamples.parse(fields[10]));
   }
 
   OffsetAndMetadata toKafkaOffset() {
     String prefix =
-        "2 %s %s %s %s".formatted(topicId, firstOffset, isFirstOffsetAssumed, historyId);
+        "3 %s %s %s %s %s %s %s %s %s %s"
+            .formatted(
+                topicId,
+                firstOffset,
+                isFirstOffsetAssumed,
+                historyId,
+                URLEncoder.encode(delivery.routing(), UTF_8),
+                delivery.settledEnd(),
+                delivery.bound(),
+                delivery.verifiedEnd(),
+                leaderEpoch,
+                samples.encode());
     return LogPosition.toKafkaOffset(
         position, epochEnds.stream().map(end -> " " + end).collect(joining("", prefix, "")));
   }
@@ -104,8 +182,22 @@ record Checkpoint(
   /** After a truncation, {@code newPosition} may precede the first offset. */
   Checkpoint withPosition(long newPosition, List<Long> newEpochEnds) {
     long newFirstOffset = Math.min(firstOffset, LogPosition.getOffset(newPosition));
+    return moveTo(newPosition, newFirstOffset, isFirstOffsetAssumed, newEpochEnds);
+  }
+
+  private Checkpoint moveTo(
+      long newPosition, long newFirstOffset, boolean isAssumed, List<Long> newEpochEnds) {
+    long settledEnd = Math.max(delivery.settledEnd(), newPosition);
     return new Checkpoint(
-        topicId, newPosition, newFirstOffset, isFirstOffsetAssumed, historyId, newEpochEnds);
+        topicId,
+        newPosition,
+        newFirstOffset,
+        isAssumed,
+        historyId,
+        newEpochEnds,
+        delivery.withSettledEnd(settledEnd),
+        leaderEpoch,
+        samples);
   }
 
   /** Returns this checkpoint at {@code offset} of {@code log}, which must not be after it. */
@@ -114,14 +206,83 @@ record Checkpoint(
   }
 
   Checkpoint withHistoryId(long newHistoryId) {
-    return new Checkpoint(
-        topicId, position, firstOffset, isFirstOffsetAssumed, newHistoryId, epochEnds);
+    return with(newHistoryId, delivery, leaderEpoch, samples);
   }
 
-  /** Returns the checkpoint after an operator's reset, which skips records if it moves forward. */
-  Checkpoint resetTo(long newPosition) {
-    long offset = LogPosition.getOffset(newPosition);
+  Checkpoint withDelivery(Delivery newDelivery) {
+    return with(historyId, newDelivery, leaderEpoch, samples);
+  }
+
+  Checkpoint withBound(long bound) {
+    return withDelivery(
+        new Delivery(delivery.routing(), delivery.settledEnd(), bound, delivery.verifiedEnd()));
+  }
+
+  Checkpoint withVerifiedEnd(long verifiedEnd) {
+    return withDelivery(
+        new Delivery(delivery.routing(), delivery.settledEnd(), delivery.bound(), verifiedEnd));
+  }
+
+  /** Fails if the records before this checkpoint had another {@code routing}. */
+  Checkpoint withRouting(String routing) {
+    if (!delivery.routing().isEmpty() && !delivery.routing().equals(routing)) {
+      throw new PawlException(
+          ErrorCode.SOURCE_MISMATCH,
+          ("this source has run with %s, so it would omit earlier records with %s; restore that"
+                  + " option, or use another --name, which reads the topic from its start")
+              .formatted(delivery.routing(), routing));
+    }
+    return withDelivery(
+        new Delivery(routing, delivery.settledEnd(), delivery.bound(), delivery.verifiedEnd()));
+  }
+
+  Checkpoint withSamples(int newLeaderEpoch, RecordSamples newSamples) {
+    return with(historyId, delivery, newLeaderEpoch, newSamples);
+  }
+
+  private Checkpoint with(
+      long newHistoryId, Delivery newDelivery, int newLeaderEpoch, RecordSamples newSamples) {
+    return new Checkpoint(
+        topicId,
+        position,
+        firstOffset,
+        isFirstOffsetAssumed,
+        newHistoryId,
+        epochEnds,
+        newDelivery,
+        newLeaderEpoch,
+        newSamples);
+  }
+
+  /**
+   * Returns the checkpoint after an operator's reset to {@code offset}, which skips records if it
+   * moves forward. It also accepts that {@code log} has replaced the records from there on.
+   *
+   * @param isFirstStart whether no source is known to have run, which a mark can still refute
+   */
+  Checkpoint resetTo(long offset, PartitionLog log, boolean isFirstStart) {
+    long newPosition = log.fetchPosition(offset);
     long newFirstOffset = offset > getOffset() ? offset : Math.min(firstOffset, offset);
-    return new Checkpoint(topicId, newPosition, newFirstOffset, false, historyId, epochEnds);
+    Checkpoint reset = moveTo(newPosition, newFirstOffset, isFirstStart && offset > 0, epochEnds);
+    OptionalInt validCount = samples.countValidSamples(log);
+    return (validCount.isEmpty() ? reset.withUnsettledRest() : reset)
+        .withSamples(LogPosition.NO_EPOCH, samples.keepFirst(validCount.orElse(0), newPosition));
+  }
+
+  /**
+   * Returns the checkpoint from which to read a log that has lost all but {@code validCount}
+   * samples. It goes back to the last of them, since only content shows where a loss began that did
+   * not raise the leader epoch.
+   */
+  Checkpoint rewindToSample(int validCount, long startOffset, PartitionLog log) {
+    long sampleOffset =
+        validCount == 0 ? getOffset() : samples.samples().get(validCount - 1).getEndOffset();
+    Checkpoint rewound =
+        rewindTo(Math.clamp(sampleOffset, startOffset, getOffset()), log).withUnsettledRest();
+    return rewound.withSamples(leaderEpoch, samples.keepFirst(validCount, rewound.position()));
+  }
+
+  private Checkpoint withUnsettledRest() {
+    return withDelivery(delivery.withSettledEnd(position));
   }
 }

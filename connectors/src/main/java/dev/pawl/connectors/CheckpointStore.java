@@ -2,6 +2,7 @@ package dev.pawl.connectors;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
@@ -10,20 +11,17 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,18 +32,18 @@ import org.slf4j.LoggerFactory;
  * can only report a loss that did not happen. The source's thread calls it.
  *
  * <pre>
- * GROUP/TOPIC/PARTITION: +POSITION METADATA      the copy of a checkpoint
+ * GROUP/TOPIC/PARTITION: POSITION METADATA       the copy of a checkpoint
  * GROUP/TOPIC/start:     TOPIC_ID OFFSET...      each partition's first offset at the first start
  * GROUP/TOPIC/loss-PARTITION: OLD_ID NEW_ID      the change of history that an error has reported
  * </pre>
  *
- * <p>The keys of {@link StreamBindings} have the prefix {@code TOPIC_ID PARTITION GROUP} and a
+ * <p>The keys of {@link LegacyBindings} have the prefix {@code TOPIC_ID PARTITION GROUP} and a
  * space.
  */
 final class CheckpointStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
 
-  /** Build b222fc28 stores no bindings. It parses this sign of a copy, but never writes it. */
+  /** Marks the copies of release 0.2.0. Earlier builds store no {@link LegacyBindings}. */
   private static final String BOUND_COPY_PREFIX = "+";
 
   private static final int MAX_REPLICA_COUNT = 3;
@@ -58,6 +56,7 @@ final class CheckpointStore implements AutoCloseable {
   private final String group;
   private final String topic;
   private final String topicId;
+  private final String routing;
   private final CompactedTopic copyTopic;
   private final Producer<byte[], byte[]> producer;
 
@@ -68,13 +67,13 @@ final class CheckpointStore implements AutoCloseable {
       KafkaCluster kafka,
       Admin admin,
       Consumer<byte[], byte[]> member,
-      String group,
-      String topic) {
+      KafkaSource.Options options) {
     this.kafka = kafka;
     this.admin = admin;
     this.member = member;
-    this.group = group;
-    this.topic = topic;
+    group = options.name();
+    topic = options.topic();
+    routing = options.router().describeOption();
     topicId = KafkaCluster.fetchTopicId(admin, topic).toString();
     // A group's name is not restricted as a topic's is. The keys separate names that collide here.
     String suffix = group.replaceAll("[^a-zA-Z0-9_-]", "-");
@@ -88,81 +87,65 @@ final class CheckpointStore implements AutoCloseable {
     producer = copyTopic.createProducer();
   }
 
+  /** What a new owner of a partition starts with. */
+  record Stored(Checkpoint checkpoint, LegacyBindings legacyBindings) {}
+
   /** Returns where to read each partition from, or fails if a record before that may be unread. */
-  Map<TopicPartition, Checkpoint> load(Collection<TopicPartition> partitions) {
+  Map<TopicPartition, Stored> load(Collection<TopicPartition> partitions) {
+    if (partitions.isEmpty()) {
+      return Map.of();
+    }
     Map<TopicPartition, OffsetAndMetadata> offsets = member.committed(Set.copyOf(partitions));
-    Map<TopicPartition, Checkpoint> checkpoints = new HashMap<>();
-    Map<String, String> copies = null;
+    boolean hasAllCommits =
+        partitions.stream().allMatch(partition -> Checkpoint.isCheckpoint(offsets.get(partition)));
+    Map<String, String> copies = hasAllCommits ? copyTopic.readValues() : readCopies();
+    Map<TopicPartition, Stored> result = new HashMap<>();
     for (TopicPartition partition : partitions) {
       sentCopies.remove(partition);
       OffsetAndMetadata offset = offsets.get(partition);
-      Checkpoint checkpoint;
-      if (offset != null && Checkpoint.isCheckpoint(offset)) {
-        checkpoint = parseCommit(partition, offset);
-      } else {
-        copies = copies == null ? readCopies() : copies;
-        checkpoint = restoreCheckpoint(partition, offset, copies);
+      Checkpoint checkpoint =
+          offset != null && Checkpoint.isCheckpoint(offset)
+              ? parseCommit(partition, offset)
+              : restoreCheckpoint(partition, offset, copies);
+      LegacyBindings legacy = findLegacyBindings(partition, copies);
+      if (checkpoint.delivery().routing().isEmpty()
+          && copies
+              .getOrDefault(createKey(partition.partition()), "")
+              .startsWith(BOUND_COPY_PREFIX)) {
+        checkpoint = checkpoint.withBound(legacy.findDeliveryBound());
       }
-      checkpoints.put(partition, checkpoint);
+      result.put(partition, new Stored(checkpoint.withRouting(routing), legacy));
     }
-    return checkpoints;
+    return result;
   }
 
-  /** Opens the bindings for the result of {@link #load}, whose partitions this member must own. */
-  Map<TopicPartition, StreamBindings> loadBindings(Map<TopicPartition, Checkpoint> checkpoints) {
-    Map<String, String> values = checkpoints.isEmpty() ? Map.of() : copyTopic.readValues();
-    Map<String, Map<String, String>> valuesByPrefix = new HashMap<>();
-    values.forEach(
-        (key, value) -> {
-          int prefixLength = key.lastIndexOf(' ') + 1;
-          valuesByPrefix
-              .computeIfAbsent(key.substring(0, prefixLength), _ -> new HashMap<>())
-              .put(key.substring(prefixLength), value);
-        });
-    Map<TopicPartition, StreamBindings> bindings = new HashMap<>();
-    checkpoints.forEach(
-        (partition, checkpoint) -> {
-          String copy = values.get(createKey(partition.partition()));
-          // Release 0.1.0 wrote no copies.
-          boolean followsUnboundOwner =
-              copy == null
-                  ? checkpoint.historyId() != Checkpoint.ANY_HISTORY_ID
-                  : !copy.startsWith(BOUND_COPY_PREFIX);
-          String prefix = topicId + " " + partition.partition() + " " + group + " ";
-          bindings.put(
-              partition,
-              new StreamBindings(
-                  valuesByPrefix.getOrDefault(prefix, Map.of()),
-                  followsUnboundOwner,
-                  (key, value) -> producer.send(copyTopic.createRecord(prefix + key, value)),
-                  () -> fetchEndPosition(partition)));
-        });
-    return bindings;
+  private LegacyBindings findLegacyBindings(TopicPartition partition, Map<String, String> values) {
+    String prefix = topicId + " " + partition.partition() + " " + group + " ";
+    return new LegacyBindings(
+        values.entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith(prefix))
+            .collect(
+                toMap(entry -> entry.getKey().substring(prefix.length()), Map.Entry::getValue)));
   }
 
-  /** Fails if there is no leader, for which {@code listOffsets} would retry without a backoff. */
-  private Future<Long> fetchEndPosition(TopicPartition partition) {
+  /** Omits a partition without a leader, for which {@code listOffsets} would retry at once. */
+  CompletableFuture<Map<TopicPartition, ListOffsetsResultInfo>> fetchLogEnds(
+      Set<TopicPartition> partitions) {
     return admin
         .describeTopics(List.of(topic))
         .allTopicNames()
         .toCompletionStage()
         .thenCompose(
-            topics -> {
-              Node leader =
-                  requireNonNull(topics.get(topic))
-                      .partitions()
-                      .get(partition.partition())
-                      .leader();
-              return leader == null || leader.isEmpty()
-                  ? CompletableFuture.failedFuture(
-                      new LeaderNotAvailableException(partition + " has no leader"))
-                  : admin
-                      .listOffsets(Map.of(partition, OffsetSpec.latest()))
-                      .partitionResult(partition)
-                      .toCompletionStage();
-            })
-        .thenApply(
-            end -> LogPosition.of(end.leaderEpoch().orElse(LogPosition.NO_EPOCH), end.offset()))
+            topics ->
+                admin
+                    .listOffsets(
+                        requireNonNull(topics.get(topic)).partitions().stream()
+                            .filter(info -> info.leader() != null && !info.leader().isEmpty())
+                            .map(info -> new TopicPartition(topic, info.partition()))
+                            .filter(partitions::contains)
+                            .collect(toMap(partition -> partition, _ -> OffsetSpec.latest())))
+                    .all()
+                    .toCompletionStage())
         .toCompletableFuture();
   }
 
@@ -224,7 +207,7 @@ final class CheckpointStore implements AutoCloseable {
     PartitionLog log = new PartitionLog(kafka, partition);
     long startOffset = log.fetchStartOffset();
     if (resetOffset != null) {
-      Checkpoint reset = last.resetTo(log.fetchPosition(resetOffset.offset()));
+      Checkpoint reset = last.resetTo(resetOffset.offset(), log, /* isFirstStart= */ copy == null);
       if (copy == null || resetOffset.offset() > Math.max(startOffset, reset.firstOffset())) {
         return reset;
       }
@@ -240,7 +223,7 @@ final class CheckpointStore implements AutoCloseable {
     if (Math.max(last.firstOffset(), startOffset) > 0 && !log.hasPosition(last.position())) {
       last = PartitionProgress.validateCheckpoint(group, log, last, startOffset);
     }
-    // The marks and the bindings decide what is a duplicate.
+    // The marks and the starts decide what is a duplicate.
     return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()), log);
   }
 
@@ -277,7 +260,6 @@ final class CheckpointStore implements AutoCloseable {
 
   private boolean hasCommittedCheckpoint() {
     return member.committed(Set.copyOf(fetchPartitions())).values().stream()
-        .filter(Objects::nonNull)
         .anyMatch(Checkpoint::isCheckpoint);
   }
 
@@ -302,18 +284,14 @@ final class CheckpointStore implements AutoCloseable {
     String[] fields = text.split(" ", -1);
     int index = partition.partition() + 1;
     long offset = index < fields.length ? Long.parseLong(fields[index]) : 0;
-    return new Checkpoint(
-        fields[0],
-        LogPosition.of(LogPosition.NO_EPOCH, offset),
-        offset,
-        offset > 0,
-        Checkpoint.ANY_HISTORY_ID,
-        List.of());
+    return Checkpoint.createFirst(fields[0], offset);
   }
 
+  /** Kafka does not fence a copy, so it proves no {@link DeliveryBound}. */
   private static Checkpoint parseCopy(String text) {
     String[] fields = text.split(" ", 2);
-    return Checkpoint.parse(LogPosition.toKafkaOffset(Long.parseLong(fields[0]), fields[1]));
+    return Checkpoint.parse(LogPosition.toKafkaOffset(Long.parseLong(fields[0]), fields[1]))
+        .withBound(LogPosition.NONE);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The next save repeats a copy that has failed.
@@ -338,7 +316,7 @@ final class CheckpointStore implements AutoCloseable {
       TopicPartition partition, Checkpoint checkpoint) {
     return copyTopic.createRecord(
         createKey(partition.partition()),
-        BOUND_COPY_PREFIX + checkpoint.position() + " " + checkpoint.toKafkaOffset().metadata());
+        checkpoint.position() + " " + checkpoint.toKafkaOffset().metadata());
   }
 
   private String createKey(Object suffix) {

@@ -20,7 +20,9 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * A topic of one partition that holds a connector's progress as text, by key. Unlike a group's
@@ -47,9 +49,10 @@ final class CompactedTopic {
     partition = new TopicPartition(name, 0);
   }
 
-  /** Needs no permission to create topics if the topic exists. */
+  /** Needs no permission to create topics if the topic exists, which must then be compacted. */
   void createIfMissing(Admin admin, int replicaCount, int minInSyncReplicaCount) {
     if (KafkaCluster.findTopic(admin, partition.topic()).isPresent()) {
+      requireCompaction(admin);
       return;
     }
     NewTopic topic =
@@ -68,6 +71,27 @@ final class CompactedTopic {
       KafkaCluster.await(admin.createTopics(List.of(topic)).all());
     } catch (TopicExistsException _) {
       // Another process has created it.
+    }
+  }
+
+  /** Retention would delete the progress of a connector that is stopped or idle. */
+  private void requireCompaction(Admin admin) {
+    String policy;
+    try {
+      policy = KafkaCluster.fetchCleanupPolicy(admin, partition.topic());
+    } catch (UnknownTopicOrPartitionException _) {
+      return; // Another process has just created it, and this broker does not know it yet.
+    } catch (AuthorizationException _) {
+      throw new PawlException(
+          ErrorCode.PERMISSION_DENIED,
+          "cannot verify that Kafka topic '%s' is compacted; grant DescribeConfigs on it"
+              .formatted(partition.topic()));
+    }
+    if (!policy.strip().equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Kafka topic '%s' has cleanup.policy=%s, which deletes the connector's progress; set cleanup.policy=compact"
+              .formatted(partition.topic(), policy));
     }
   }
 

@@ -18,14 +18,20 @@ final class CursorTopic {
   private static final String LAST_RECORDS_KEY = "last-records";
   private static final String LAST_EPOCHS_KEY = "last-epochs";
   private static final String END_OFFSETS_KEY = "end-offsets";
+  private static final String PARTITION_COUNT_KEY = "partition-count";
 
   /**
    * A sink's committed progress. It has no {@code cursor} before its first output.
    *
    * @param endOffsets by partition. The cursor has passed every output that the sink committed
    *     below them. It is empty if they were never stored
+   * @param keyPartitionCount the number of partitions over which the keys are spread, or 0
    */
-  record Progress(@Nullable Cursor cursor, LastRecords lastRecords, List<Long> endOffsets) {}
+  record Progress(
+      @Nullable Cursor cursor,
+      LastRecords lastRecords,
+      List<Long> endOffsets,
+      int keyPartitionCount) {}
 
   private final CompactedTopic topic;
 
@@ -47,6 +53,8 @@ final class CursorTopic {
   /** Returns the records to write after a transaction's outputs. Any prefix of them is safe. */
   List<ProducerRecord<byte[], byte[]>> createRecords(Progress progress) {
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    records.add(
+        topic.createRecord(PARTITION_COUNT_KEY, Integer.toString(progress.keyPartitionCount())));
     records.add(topic.createRecord(LAST_EPOCHS_KEY, progress.lastRecords().encodeEpochs()));
     records.add(topic.createRecord(LAST_RECORDS_KEY, progress.lastRecords().encode()));
     Cursor cursor = progress.cursor();
@@ -65,14 +73,19 @@ final class CursorTopic {
     Map<String, String> values = topic.readValues();
     String cursor = values.get(CURSOR_KEY);
     String lastRecords = values.get(LAST_RECORDS_KEY);
-    String endOffsets = values.get(END_OFFSETS_KEY);
+    String endOffsetsText = values.get(END_OFFSETS_KEY);
+    List<Long> endOffsets =
+        endOffsetsText == null
+            ? List.of()
+            : Arrays.stream(endOffsetsText.split(" ", -1)).map(Long::valueOf).toList();
+    // Release 0.2.0 used every partition of which it stored an end.
+    String partitionCount = values.get(PARTITION_COUNT_KEY);
     return new Progress(
         cursor == null ? null : Cursor.parse(cursor),
         lastRecords == null
             ? LastRecords.NONE
             : LastRecords.parse(lastRecords, values.getOrDefault(LAST_EPOCHS_KEY, "")),
-        endOffsets == null
-            ? List.of()
-            : Arrays.stream(endOffsets.split(" ", -1)).map(Long::valueOf).toList());
+        endOffsets,
+        partitionCount == null ? endOffsets.size() : Integer.parseInt(partitionCount));
   }
 }

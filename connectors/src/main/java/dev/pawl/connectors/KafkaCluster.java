@@ -25,7 +25,8 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -57,15 +58,9 @@ record KafkaCluster(Map<String, Object> properties) {
   }
 
   Duration getDeliveryTimeout() {
-    return getDuration(ProducerConfig.configDef(), ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG);
-  }
-
-  Duration getSessionTimeout() {
-    return getDuration(ConsumerConfig.configDef(), ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
-  }
-
-  private Duration getDuration(ConfigDef definition, String name) {
-    Object millis = properties.getOrDefault(name, definition.defaultValues().get(name));
+    String name = ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG;
+    Object millis =
+        properties.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
     return Duration.ofMillis(Long.parseLong(String.valueOf(millis).strip()));
   }
 
@@ -130,6 +125,13 @@ record KafkaCluster(Map<String, Object> properties) {
     } catch (UnknownTopicOrPartitionException _) {
       return Optional.empty();
     }
+  }
+
+  static String fetchCleanupPolicy(Admin admin, String topic) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return requireNonNull(await(admin.describeConfigs(List.of(resource)).all()).get(resource))
+        .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+        .value();
   }
 
   static List<TopicPartition> getPartitions(TopicDescription topic) {

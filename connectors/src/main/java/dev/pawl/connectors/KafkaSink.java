@@ -11,6 +11,7 @@ import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * transaction holds outputs, the cursor after them, and the {@link LastRecords}. The subscription
  * only releases retained outputs, so it may lag that cursor, but never passes it.
  *
- * <p>At the start and after each election in the topic, the sink verifies the last records, and
+ * <p>At the start and after each election or reconnection, the sink verifies the last records, and
  * reads on from the committed cursor. It skips the {@link WrittenOutputs}.
  */
 final class KafkaSink {
@@ -56,6 +57,7 @@ final class KafkaSink {
   }
 
   private final Options options;
+  private final SinkRegistration registration;
   private final CursorTopic cursorTopic;
   private final OutputTopic outputTopic;
   private final Producer<byte[], byte[]> producer;
@@ -67,10 +69,12 @@ final class KafkaSink {
 
   private KafkaSink(
       Options options,
+      SinkRegistration registration,
       CursorTopic cursorTopic,
       OutputTopic outputTopic,
       Producer<byte[], byte[]> producer) {
     this.options = options;
+    this.registration = registration;
     this.cursorTopic = cursorTopic;
     this.outputTopic = outputTopic;
     this.producer = producer;
@@ -79,6 +83,12 @@ final class KafkaSink {
     committedCursor = progress.cursor();
     committedRecords = progress.lastRecords();
     committedEndOffsets = progress.endOffsets();
+    outputTopic.setKeyPartitionCount(progress.keyPartitionCount());
+    if (committedCursor == null && registration.checkLossOfAllCursors()) {
+      // The topic may still have outputs that the subscription has not released.
+      committedRecords = outputTopic.verify(LastRecords.NONE, Set.of(), Set.of());
+      committedEndOffsets = Collections.nCopies(outputTopic.getEnds().size(), 0L);
+    }
   }
 
   /** Runs until {@code isStopping} returns true. */
@@ -93,7 +103,9 @@ final class KafkaSink {
       cursorTopic.createIfMissing(admin, options.topic());
       // This fences an earlier sink of the same name, and ends its open transaction.
       producer.initTransactions();
-      new KafkaSink(options, cursorTopic, outputTopic, producer).copyUntil(client, isStopping);
+      new KafkaSink(
+              options, new SinkRegistration(client, options), cursorTopic, outputTopic, producer)
+          .copyUntil(client, isStopping);
     } finally {
       // After a failed send, close() without a timeout blocks. The next run, or the broker's
       // transaction timeout, aborts the open transaction.
@@ -134,6 +146,10 @@ final class KafkaSink {
     LastRecords verified =
         outputTopic.verify(committedRecords, options.acceptedLosses(), truncatedPartitions);
     truncatedPartitions = Set.of();
+    if (outputTopic.getKeyPartitionCount() == 0
+        || !verified.topicId().equals(committedRecords.topicId())) {
+      outputTopic.setKeyPartitionCount(outputTopic.getEnds().size());
+    }
     repeatUnmarkedAborts(outputTopic.getPartitions(), verified);
     writtenOutputs = new WrittenOutputs();
     Map<Integer, LastRecords.Entry> entriesByPartition = new HashMap<>();
@@ -176,6 +192,7 @@ final class KafkaSink {
       producer.beginTransaction();
       commitProgress(startCursor, committedRecords);
     }
+    registration.register();
     CompletableFuture<Done> subscriptionCommit = CompletableFuture.completedFuture(new Done());
     while (!isStopping.getAsBoolean() || !writtenOutputs.isEmpty()) {
       List<Output> outputs = consumer.poll(POLL_TIMEOUT);
@@ -227,7 +244,9 @@ final class KafkaSink {
             : committedEndOffsets;
     commitRecords(
         producer,
-        cursorTopic.createRecords(new CursorTopic.Progress(cursor, lastRecords, endOffsets)));
+        cursorTopic.createRecords(
+            new CursorTopic.Progress(
+                cursor, lastRecords, endOffsets, outputTopic.getKeyPartitionCount())));
     committedCursor = cursor;
     committedRecords = lastRecords;
     committedEndOffsets = endOffsets;

@@ -5,27 +5,26 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
-import dev.pawl.protocol.CatalogRequest.ListStreams;
-import dev.pawl.protocol.CatalogRequest.Streams;
+import dev.pawl.connectors.PartitionProgress.Resumption;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -49,6 +48,10 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
+
+  /** The shortest time between two commits, if a {@link DeliveryBound} waits for one. */
+  private static final Duration MIN_COMMIT_INTERVAL = Duration.ofMillis(20);
+
   private static final Duration FINAL_COMMIT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration COMMIT_RETRY_INTERVAL = Duration.ofMillis(100);
   private static final long MAX_EXCESS_BYTES = 16 << 20;
@@ -65,17 +68,13 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private final CheckpointStore checkpoints;
   private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
-  private PeriodicRequest<Streams> streamListing = new PeriodicRequest<>(this::listStreams);
+  private final ConnectionCounter connections;
+  private PeriodicRequest<Map<TopicPartition, ListOffsetsResultInfo>> logEnds =
+      new PeriodicRequest<>(this::fetchLogEnds);
   private HistoryMonitor history;
 
   /** Whether a partition has passed to another member without a commit. */
   private boolean hasLostPartition;
-
-  /**
-   * Is set from a commit that failed, or a session timeout without a commit, until one succeeds.
-   * Another member may own the partitions, and this one would deliver under outdated bindings.
-   */
-  private boolean mayBeExpelled;
 
   private KafkaSource(
       Options options,
@@ -90,6 +89,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
     this.consumer = consumer;
     this.rereadConsumer = rereadConsumer;
     this.checkpoints = checkpoints;
+    connections = new ConnectionCounter(consumer.metrics());
     history = new HistoryMonitor(context.client());
   }
 
@@ -103,8 +103,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
         DeadLetterWriter deadLetters = new DeadLetterWriter(kafka, options.deadLetterTopic());
         RereadConsumer rereadConsumer = new RereadConsumer(kafka);
         Consumer<byte[], byte[]> consumer = kafka.createGroupMember(options.name());
-        CheckpointStore checkpoints =
-            new CheckpointStore(kafka, admin, consumer, options.name(), options.topic())) {
+        CheckpointStore checkpoints = new CheckpointStore(kafka, admin, consumer, options)) {
       KafkaCluster.fetchTopicId(admin, options.deadLetterTopic());
       SourceContext context =
           new SourceContext(
@@ -124,18 +123,19 @@ final class KafkaSource implements ConsumerRebalanceListener {
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
     try {
-      Map<TopicPartition, Checkpoint> loaded = checkpoints.load(partitions);
       checkpoints
-          .loadBindings(loaded)
+          .load(partitions)
           .forEach(
-              (partition, bindings) ->
-                  startPartition(partition, requireNonNull(loaded.get(partition)), bindings));
+              (partition, stored) ->
+                  startPartition(
+                      partition,
+                      new Resumption(stored.checkpoint(), null),
+                      stored.legacyBindings()));
     } catch (OffsetOutOfRangeException e) {
       // pollRecords would take this for a revoked partition's error, and never start the others.
       throw new KafkaException("cannot load the offsets of " + partitions, e);
     }
-    // An earlier reply may be older than what the last owner delivered.
-    streamListing = new PeriodicRequest<>(this::listStreams);
+    logEnds = new PeriodicRequest<>(this::fetchLogEnds);
     // The dead letters of a new partition wait for its history id.
     history = new HistoryMonitor(context.client());
     LOG.info("Source {} was assigned {}", options.name(), partitions);
@@ -162,32 +162,27 @@ final class KafkaSource implements ConsumerRebalanceListener {
 
   private void consumeUntil(BooleanSupplier isStopping) {
     consumer.subscribe(List.of(options.topic()), this);
-    Duration sessionTimeout = kafka.getSessionTimeout();
     long committedAtNanos = System.nanoTime();
-    long confirmedAtNanos = committedAtNanos;
+    boolean hasCommitted = true;
     try {
       while (!isStopping.getAsBoolean()) {
         pollRecords();
         history.pollHistoryId().ifPresent(this::checkHistory);
-        // While a JoinGroup request is unanswered, commits fail locally and no heartbeat is sent.
-        mayBeExpelled |= PartitionLog.hasElapsed(confirmedAtNanos, sessionTimeout);
-        if (!mayBeExpelled) {
-          forEachBuffer(this::advancePartition);
-        }
+        logEnds.pollReply().ifPresent(this::checkLeaderEpochs);
+        forEachBuffer(this::advancePartition);
         // Each partition can exceed its share by one poll.
-        if (mayBeExpelled
-            || buffers.values().stream().mapToLong(PartitionBuffer::getBufferedBytes).sum()
-                >= options.bufferBytes() + MAX_EXCESS_BYTES) {
+        if (buffers.values().stream().mapToLong(PartitionBuffer::getBufferedBytes).sum()
+            >= options.bufferBytes() + MAX_EXCESS_BYTES) {
           consumer.pause(buffers.keySet());
         }
         context.deadLetters().flush();
-        if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
-          // An expelled member, whose commit fails, would bind with outdated progress.
-          if (trySaveCheckpoints(List.of())) {
-            mayBeExpelled = false;
-            confirmedAtNanos = System.nanoTime();
-            streamListing.pollReply().ifPresent(this::bindNewStreams);
-          }
+        boolean isUrgent =
+            hasCommitted
+                && buffers.values().stream()
+                    .anyMatch(buffer -> buffer.getProgress().getDeliveryBound().needsCommit());
+        if (PartitionLog.hasElapsed(
+            committedAtNanos, isUrgent ? MIN_COMMIT_INTERVAL : COMMIT_INTERVAL)) {
+          hasCommitted = trySaveCheckpoints(List.of());
           committedAtNanos = System.nanoTime();
         }
       }
@@ -213,20 +208,16 @@ final class KafkaSource implements ConsumerRebalanceListener {
     }
   }
 
-  private CompletableFuture<Streams> listStreams() {
-    String tenant =
-        options.router() instanceof RecordRouter.Fixed(String streamName)
-            ? Route.parse(streamName).tenant()
-            : null;
-    return context.client().call(Frames.CATALOG_GROUP, new ListStreams(tenant));
+  private CompletableFuture<Map<TopicPartition, ListOffsetsResultInfo>> fetchLogEnds() {
+    return checkpoints.fetchLogEnds(Set.copyOf(buffers.keySet()));
   }
 
-  private void bindNewStreams(Streams reply) {
-    Map<Route, StreamDefinition> streams = new HashMap<>();
-    reply
-        .streams()
-        .forEach(stream -> streams.put(new Route(stream.tenant(), stream.name()), stream));
-    buffers.values().forEach(buffer -> buffer.bindNewStreams(streams));
+  private void checkLeaderEpochs(Map<TopicPartition, ListOffsetsResultInfo> ends) {
+    forEachBuffer(
+        (partition, buffer) ->
+            Optional.ofNullable(ends.get(partition))
+                .flatMap(ListOffsetsResultInfo::leaderEpoch)
+                .ifPresent(buffer.getProgress()::checkLeaderEpoch));
   }
 
   private void pollRecords() {
@@ -238,12 +229,25 @@ final class KafkaSource implements ConsumerRebalanceListener {
           POLL_TIMEOUT,
           timeout -> {
             ConsumerRecords<byte[], byte[]> polled = consumer.poll(timeout);
-            forEachBuffer((_, buffer) -> buffer.addRead(buffer.getProgress().advance(polled)));
+            if (connections.hasNewConnection()) {
+              buffers.values().forEach(buffer -> buffer.getProgress().onReconnection());
+            }
+            forEachBuffer((partition, buffer) -> addRecords(partition, buffer, polled));
             return polled;
           });
     } catch (OffsetOutOfRangeException e) {
       // This includes LogTruncationException.
       e.partitions().forEach(partition -> restartPartition(partition, e.getMessage()));
+    }
+  }
+
+  private void addRecords(
+      TopicPartition partition, PartitionBuffer buffer, ConsumerRecords<byte[], byte[]> polled) {
+    PartitionProgress progress = buffer.getProgress();
+    if (progress.verifyIfDue(polled)) {
+      consumer.seek(partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
+    } else {
+      buffer.addRead(progress.advance(polled));
     }
   }
 
@@ -270,11 +274,10 @@ final class KafkaSource implements ConsumerRebalanceListener {
     }
     checkpoints.checkTopicId();
     PartitionProgress progress = buffer.getProgress();
-    Checkpoint checkpoint =
-        progress.findResumeCheckpoint(
-            buffer.createCheckpoint(),
+    Resumption resumption =
+        progress.findResumption(
+            buffer.createCheckpoint(/* isClosing= */ true),
             () -> fetchLowestMark(progress.getSourceName()),
-            buffer.getBindings()::fetchMaxDeliveredEnd,
             (latest, historyId) -> {
               // With their copies stored, one more reset accepts the loss in the other partitions
               // too.
@@ -285,10 +288,10 @@ final class KafkaSource implements ConsumerRebalanceListener {
         "Source {} resumes {} at offset {}: {}",
         options.name(),
         partition,
-        checkpoint.getOffset(),
+        resumption.checkpoint().getOffset(),
         reason);
     context.deadLetters().flush();
-    startPartition(partition, checkpoint, buffer.updateBindings());
+    startPartition(partition, resumption, buffer.getLegacyBindings());
   }
 
   /** With any routing but a fixed stream, only the records say which streams have marks. */
@@ -312,18 +315,18 @@ final class KafkaSource implements ConsumerRebalanceListener {
   }
 
   private void startPartition(
-      TopicPartition partition, Checkpoint checkpoint, StreamBindings bindings) {
+      TopicPartition partition, Resumption resumption, LegacyBindings legacyBindings) {
     PartitionProgress progress =
         new PartitionProgress(
             options.name(),
             new PartitionLog(kafka, partition),
-            checkpoint,
+            resumption,
             first -> checkpoints.saveCopy(partition, first));
-    // The bounds of a removed stream would skip or reject records before any send could fail.
-    context.streamIdsByRoute().clear();
+    // An earlier owner may have delivered to a successor of a stream that this member knows.
+    context.targetsByRoute().clear();
     rereadConsumer.remove(partition);
     consumer.seek(partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
-    buffers.put(partition, new PartitionBuffer(context, progress, bindings));
+    buffers.put(partition, new PartitionBuffer(context, progress, legacyBindings));
   }
 
   private void advancePartition(TopicPartition partition, PartitionBuffer buffer) {
@@ -341,22 +344,20 @@ final class KafkaSource implements ConsumerRebalanceListener {
     }
     context.deadLetters().flush();
     Map<TopicPartition, Checkpoint> latest = new HashMap<>();
-    buffers.forEach((partition, buffer) -> latest.put(partition, buffer.createCheckpoint()));
+    buffers.forEach(
+        (partition, buffer) ->
+            latest.put(partition, buffer.createCheckpoint(closingPartitions.contains(partition))));
     try {
       checkpoints.save(latest);
-      // The commit has shown that this member still owns the partitions.
       buffers.forEach(
-          (partition, buffer) -> {
-            boolean isClosing = closingPartitions.contains(partition);
-            Future<?> write = buffer.updateBindings().saveProgress(isClosing);
-            if (isClosing) {
-              KafkaCluster.await(write);
-            }
-          });
+          (partition, buffer) ->
+              buffer
+                  .getProgress()
+                  .getDeliveryBound()
+                  .onCommitted(requireNonNull(latest.get(partition)).delivery().bound()));
       return true;
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
       LOG.warn("Source {} will commit its offsets later: {}", options.name(), e.toString());
-      mayBeExpelled |= !(e instanceof RebalanceInProgressException);
       return false;
     }
   }

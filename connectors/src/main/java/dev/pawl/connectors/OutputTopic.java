@@ -23,16 +23,18 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sink's topic, and the proof that it has every output that the sink committed. A partition loses
- * records only with a new leader epoch, so {@link #verify} holds until {@link #tryAdvanceEnds}
- * fails.
+ * records only with a new leader epoch or a restart of its broker, so {@link #verify} holds until
+ * {@link #tryAdvanceEnds} fails.
  */
 final class OutputTopic implements AutoCloseable {
   private static final String ID_HEADER = "pawl-id";
@@ -47,6 +49,12 @@ final class OutputTopic implements AutoCloseable {
   private final String sinkName;
   private Admin admin;
 
+  /** Only fetches the ends, so a new connection means that a leader may have restarted. */
+  private Admin endsAdmin;
+
+  private ConnectionCounter endsConnections;
+  private int keyPartitionCount;
+
   /** By partition. */
   private List<LogEnd> verifiedEnds = List.of();
 
@@ -55,16 +63,37 @@ final class OutputTopic implements AutoCloseable {
     this.topic = topic;
     this.sinkName = sinkName;
     admin = kafka.createAdmin();
+    endsAdmin = kafka.createAdmin();
+    endsConnections = new ConnectionCounter(endsAdmin.metrics());
   }
 
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+    endsAdmin.close(Duration.ZERO);
+  }
+
+  /** Spreads the keys over the first {@code count} partitions, so that an added one moves none. */
+  void setKeyPartitionCount(int count) {
+    keyPartitionCount = count;
+  }
+
+  int getKeyPartitionCount() {
+    return keyPartitionCount;
+  }
+
+  /** Returns the choice of Kafka's default partitioner, or null to let the producer choose. */
+  private @Nullable Integer choosePartition(byte[] key) {
+    return keyPartitionCount == 0
+            || kafka.properties().containsKey(ProducerConfig.PARTITIONER_CLASS_CONFIG)
+        ? null
+        : Utils.toPositive(Utils.murmur2(key)) % keyPartitionCount;
   }
 
   ProducerRecord<byte[], byte[]> createRecord(Output output) {
+    byte[] key = output.key().getBytes(UTF_8);
     ProducerRecord<byte[], byte[]> record =
-        new ProducerRecord<>(topic, output.key().getBytes(UTF_8), output.payload());
+        new ProducerRecord<>(topic, choosePartition(key), key, output.payload());
     record
         .headers()
         .add(ID_HEADER, output.getId().getBytes(UTF_8))
@@ -91,6 +120,7 @@ final class OutputTopic implements AutoCloseable {
             .filter(entry -> !acceptedLosses.contains(entry.getLocation()))
             .toList();
     verifiedEnds = fetchCurrentEnds(description.partitions().size(), expectedEntries);
+    endsConnections.hasNewConnection();
     List<Entry> entries = new ArrayList<>();
     List<Entry> lostEntries = new ArrayList<>();
     for (Entry entry : expectedEntries) {
@@ -180,9 +210,15 @@ final class OutputTopic implements AutoCloseable {
     return partitions;
   }
 
-  /** Fetches the ends again, or returns false after an election since {@link #verify}. */
+  /**
+   * Fetches the ends again, or returns false after an election or a reconnection since {@link
+   * #verify}.
+   */
   boolean tryAdvanceEnds() {
     List<LogEnd> ends = fetchEnds(verifiedEnds.size());
+    if (endsConnections.hasNewConnection()) {
+      return false;
+    }
     for (int partition = 0; partition < ends.size(); partition++) {
       if (ends.get(partition).leaderEpoch() != verifiedEnds.get(partition).leaderEpoch()) {
         return false;
@@ -219,6 +255,8 @@ final class OutputTopic implements AutoCloseable {
   private void replaceAdmin() {
     close();
     admin = kafka.createAdmin();
+    endsAdmin = kafka.createAdmin();
+    endsConnections = new ConnectionCounter(endsAdmin.metrics());
   }
 
   /** Returns the answers of leaders that are no older than those that wrote {@code entries}. */
@@ -245,7 +283,7 @@ final class OutputTopic implements AutoCloseable {
   private List<LogEnd> fetchEnds(int partitionCount) {
     List<TopicPartition> partitions = listPartitions(partitionCount);
     var result =
-        admin.listOffsets(
+        endsAdmin.listOffsets(
             partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest())));
     return partitions.stream()
         .map(partition -> KafkaCluster.await(result.partitionResult(partition)))

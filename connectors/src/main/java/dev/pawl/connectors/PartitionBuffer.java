@@ -1,11 +1,8 @@
 package dev.pawl.connectors;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
 
 import dev.pawl.connectors.RecordRouter.Destination;
-import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +31,7 @@ final class PartitionBuffer {
     boolean isSlow;
   }
 
-  private final StreamBindings bindings;
+  private final LegacyBindings legacyBindings;
   private final SourceContext context;
   private final PartitionProgress progress;
   private final SourceOpener opener;
@@ -46,8 +43,9 @@ final class PartitionBuffer {
   private long bufferedBytes;
   private long rereadPosition = LogPosition.NONE;
 
-  PartitionBuffer(SourceContext context, PartitionProgress progress, StreamBindings bindings) {
-    this.bindings = bindings;
+  PartitionBuffer(
+      SourceContext context, PartitionProgress progress, LegacyBindings legacyBindings) {
+    this.legacyBindings = legacyBindings;
     this.context = context;
     this.progress = progress;
     opener = new SourceOpener(context, progress.getSourceName());
@@ -57,8 +55,8 @@ final class PartitionBuffer {
     return progress;
   }
 
-  StreamBindings getBindings() {
-    return bindings;
+  LegacyBindings getLegacyBindings() {
+    return legacyBindings;
   }
 
   /** Queues the records by which {@link #getProgress} has just advanced, if it has. */
@@ -119,7 +117,6 @@ final class PartitionBuffer {
 
   /** Steps every sender, and returns whether less than {@code capacityBytes} is buffered. */
   boolean advance(long capacityBytes) {
-    bindings.getDeliveryLimit().moveTo(computeDeliveryLimit());
     boolean isShared = !(context.router() instanceof RecordRouter.Fixed);
     boolean mustDropRecords = isShared && bufferedBytes >= capacityBytes;
     Map<String, TenantUsage> usageByTenant = computeTenantUsage();
@@ -167,18 +164,6 @@ final class PartitionBuffer {
     return bufferedBytes < capacityBytes;
   }
 
-  /** The records that wait for a fixed stream stay above it, so they survive a crash. */
-  private long computeDeliveryLimit() {
-    if (context.router() instanceof RecordRouter.Fixed && !activeSenders.isEmpty()) {
-      StreamSender sender = activeSenders.iterator().next();
-      if (!sender.isSending()) {
-        return bindings.getBounds(sender.getRoute()).mergeWith(sender.getBounds()).getMaxEnd();
-      }
-    }
-    // After a rewind, the read position is below records that were delivered.
-    return Math.max(progress.getReadPosition(), bindings.getDeliveredEnd());
-  }
-
   long getBufferedBytes() {
     return bufferedBytes;
   }
@@ -195,52 +180,20 @@ final class PartitionBuffer {
     return usageByTenant;
   }
 
-  /** Adds this buffer's progress to the partition's bindings, and returns them. */
-  StreamBindings updateBindings() {
-    bindings.addProgress(
-        new DeliveryProgress(
-            new DeliveryProgress.Bounds(progress.getReadPosition(), 0),
-            activeSenders.stream()
-                .collect(toMap(StreamSender::getRoute, StreamSender::getBounds))));
-    return bindings;
-  }
-
-  /**
-   * Binds each of {@code streams} that {@link StreamBindings#needsBinding needs it}, without
-   * waiting for its first record, which a crash would leave with an unknown outcome. Flush the dead
-   * letters first.
-   */
-  void bindNewStreams(Map<Route, StreamDefinition> streams) {
-    updateBindings();
-    Partitioner partitioner = context.client().getRouting().partitioner();
-    streams.forEach(
-        (route, stream) -> {
-          if (!bindings.needsBinding(route)
-              || (stream.isRestored() && partitioner.findOrigin(stream.id()) == null)) {
-            return;
-          }
-          // An active sender may still deliver under the earlier binding, and then binds by itself.
-          StreamSender sender = sendersByStreamName.get(route.toString());
-          if (sender == null || !activeSenders.contains(sender)) {
-            bindings.tryBindStream(
-                route,
-                partitioner,
-                stream.id(),
-                /* hasMarks= */ false,
-                DeliveryProgress.Bounds.NONE);
-          }
-        });
-  }
-
-  /** Flush the dead letters before the result is stored. */
-  Checkpoint createCheckpoint() {
+  /** Flush the dead letters before the result is stored. See {@link PartitionProgress}. */
+  Checkpoint createCheckpoint(boolean isClosing) {
+    // The records that wait for a missing fixed stream stay above the bound, and survive a crash.
+    boolean isWaiting =
+        context.router() instanceof RecordRouter.Fixed
+            && activeSenders.stream().anyMatch(StreamSender::isStreamMissing);
     return progress.createCheckpoint(
         activeSenders.stream()
-            .mapToLong(sender -> sender.getQueue().getFirstPosition())
-            .reduce(LogPosition.NONE, Math::min));
+            .mapToLong(StreamSender::getFirstPosition)
+            .reduce(LogPosition.NONE, Math::min),
+        isClosing || isWaiting);
   }
 
   private StreamSender createSender(String streamName) {
-    return new StreamSender(context, Route.parse(streamName), progress, opener, bindings);
+    return new StreamSender(context, Route.parse(streamName), progress, opener, legacyBindings);
   }
 }

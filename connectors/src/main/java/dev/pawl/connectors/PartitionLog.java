@@ -3,6 +3,7 @@ package dev.pawl.connectors;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -35,8 +35,10 @@ import org.apache.kafka.common.errors.TimeoutException;
  * <p>A deposed leader that is cut off from Kafka's controller still answers reads, and a new
  * consumer takes its metadata from any broker. So a call that needs the current log names an offset
  * or an epoch that such a broker lacks, and repeats with new consumers.
+ *
+ * <p>Tests override the methods that call Kafka.
  */
-final class PartitionLog {
+class PartitionLog {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   /** After this time without progress, a new consumer may reach another broker. */
@@ -47,9 +49,11 @@ final class PartitionLog {
    */
   static final Duration READ_TIMEOUT = Duration.ofSeconds(90);
 
+  private static final long MARKER_CHECKSUM = Long.MAX_VALUE;
+
   private final KafkaCluster kafka;
   private final TopicPartition partition;
-  private final Map<Integer, Boolean> presenceByEpoch = new HashMap<>();
+  private final Map<Integer, Long> endsByEpoch = new HashMap<>();
 
   /** The leader has had this position, or has given no usable answer if it is {@code NONE}. */
   private long knownEnd;
@@ -61,18 +65,6 @@ final class PartitionLog {
 
   TopicPartition getPartition() {
     return partition;
-  }
-
-  /** Compaction drops records without moving the log's start. */
-  boolean mayBeCompacted() {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
-    try (Admin admin = kafka.createAdmin()) {
-      return KafkaCluster.await(admin.describeConfigs(List.of(topic)).all()).values().stream()
-          .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value())
-          .anyMatch(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
-    } catch (AuthorizationException _) {
-      return true;
-    }
   }
 
   long fetchStartOffset() {
@@ -100,6 +92,9 @@ final class PartitionLog {
       try (Consumer<byte[], byte[]> consumer = kafka.createConsumer(isolationLevel, Map.of())) {
         consumer.assign(List.of(partition));
         long seekOffset = Math.max(offset, KafkaCluster.fetchStartOffset(consumer, partition));
+        if (seekOffset >= endOffset) {
+          return true;
+        }
         consumer.seek(
             partition, LogPosition.toKafkaOffset(LogPosition.of(minEpoch, seekOffset), ""));
         // The timeout grows, so that a slow fetch completes too.
@@ -127,16 +122,57 @@ final class PartitionLog {
   }
 
   /**
+   * Returns the checksum of the record at {@code position}, which the log's epochs must cover, or
+   * none if retention or compaction may have removed it. The record's transaction may be open or
+   * aborted, and a transaction marker has a checksum of its own.
+   */
+  OptionalLong fetchChecksum(long position) {
+    long offset = LogPosition.getOffset(position);
+    List<Long> checksums = new ArrayList<>();
+    if (!tryReadRange(
+        IsolationLevel.READ_UNCOMMITTED,
+        offset,
+        offset + 1,
+        LogPosition.getEpoch(position),
+        record -> checksums.add(RecordSamples.computeChecksum(record)))) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "cannot read offset %d of Kafka partition %s".formatted(offset, partition));
+    }
+    if (!checksums.isEmpty()) {
+      return OptionalLong.of(checksums.getFirst());
+    }
+    return offset < fetchStartOffset() || isCompactionEnabled()
+        ? OptionalLong.empty()
+        : OptionalLong.of(MARKER_CHECKSUM);
+  }
+
+  /** Returns true if the topic's configuration is not readable. */
+  boolean isCompactionEnabled() {
+    try (Admin admin = kafka.createAdmin()) {
+      return KafkaCluster.fetchCleanupPolicy(admin, partition.topic())
+          .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+    } catch (AuthorizationException _) {
+      return true;
+    }
+  }
+
+  /**
    * The answer is cached, so use a new instance after a truncation. Fails with {@link
    * ErrorCode#UNAVAILABLE} if the broker that answers has not reached {@code epoch}.
    */
   boolean hasEpoch(int epoch) {
-    return presenceByEpoch.computeIfAbsent(
-        epoch,
-        _ ->
-            LogPosition.getEpoch(
-                    tryFetchEpochEnd(epoch).orElseThrow(() -> createStaleLeaderError(epoch)))
-                == epoch);
+    return LogPosition.getEpoch(getCachedEpochEnd(epoch)) == epoch;
+  }
+
+  /** Like {@link #hasEpoch}, for the record at {@code position}, whose epoch must have ended. */
+  boolean hasRecordOfEndedEpoch(long position) {
+    return getCachedEpochEnd(LogPosition.getEpoch(position)) > position;
+  }
+
+  private long getCachedEpochEnd(int epoch) {
+    return endsByEpoch.computeIfAbsent(
+        epoch, _ -> tryFetchEpochEnd(epoch).orElseThrow(() -> createStaleLeaderError(epoch)));
   }
 
   /**
@@ -174,7 +210,7 @@ final class PartitionLog {
   }
 
   /** The result has the current epoch of the broker that answers, not that of the last record. */
-  private OptionalLong tryFetchHighWatermark() {
+  OptionalLong tryFetchHighWatermark() {
     ListOffsetsOptions options =
         new ListOffsetsOptions().timeoutMs(Math.toIntExact(ATTEMPT_TIMEOUT.toMillis()));
     try (Admin admin = kafka.createAdmin()) {
@@ -238,7 +274,7 @@ final class PartitionLog {
    * A leader has no answer only for an epoch above its own. The public API exposes this request
    * only through the validation of a seek.
    */
-  private OptionalLong tryFetchEpochEnd(int epoch) {
+  OptionalLong tryFetchEpochEnd(int epoch) {
     try (Consumer<byte[], byte[]> consumer = createConsumer()) {
       consumer.endOffsets(List.of(partition)); // A seek is validated only if the leader is known.
       consumer.seek(partition, new OffsetAndMetadata(Long.MAX_VALUE, Optional.of(epoch), ""));

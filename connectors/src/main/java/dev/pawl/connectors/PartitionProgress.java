@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +33,7 @@ final class PartitionProgress {
   private final PartitionLog log;
   private final Consumer<Checkpoint> firstHistoryListener;
   private Checkpoint start;
-  private final ReadPosition readPosition;
+  private ReadPosition readPosition;
 
   /** Where each earlier leader epoch ended, latest first. */
   private final List<Long> epochEnds;
@@ -41,19 +41,42 @@ final class PartitionProgress {
   /** The end of each stream's marks that Kafka has lost. The log's growth would hide that loss. */
   private final Map<Route, Long> lostMarkEndsByRoute = new HashMap<>();
 
+  private final DeliveryBound deliveryBound;
+  private final MarkChecksums markChecksums;
   private long latestHistoryId;
+  private int leaderEpoch;
+  private RecordSamples samples;
+  private long unsampledCount;
+  private @Nullable ConsumerRecord<byte[], byte[]> lastUnsampledRecord;
+  private final @Nullable Recount recount;
+  private boolean hasVerifiedLog;
+
+  /** See {@link Checkpoint.Delivery}. */
+  private long verifiedEnd;
+
+  /** Whether the consumer's next records may be from another log than the last ones. */
+  private boolean mayHaveOtherLog = true;
+
+  /** Where a partition starts, and the check of its second read if it needs one. */
+  record Resumption(Checkpoint checkpoint, @Nullable Recount recount) {}
 
   /** {@code firstHistoryListener} must store its checkpoint, which precedes the first send. */
   PartitionProgress(
       String group,
       PartitionLog log,
-      Checkpoint checkpoint,
+      Resumption resumption,
       Consumer<Checkpoint> firstHistoryListener) {
     this.firstHistoryListener = firstHistoryListener;
     this.group = group;
     this.log = log;
-    start = checkpoint;
-    epochEnds = new ArrayList<>(checkpoint.epochEnds());
+    start = resumption.checkpoint();
+    recount = resumption.recount();
+    epochEnds = new ArrayList<>(start.epochEnds());
+    deliveryBound = new DeliveryBound(start);
+    markChecksums = new MarkChecksums(start.topicId().hashCode());
+    leaderEpoch = start.leaderEpoch();
+    samples = start.samples();
+    verifiedEnd = start.delivery().verifiedEnd();
     readPosition = new ReadPosition(log, start.position());
     latestHistoryId = start.historyId();
   }
@@ -67,23 +90,180 @@ final class PartitionProgress {
     return getSourceName(group, log.getPartition());
   }
 
-  private static String getSourceName(String group, TopicPartition partition) {
-    return "kafka/%s/%s/%s".formatted(group, partition.topic(), partition.partition());
+  /** Returns what the names of all partitions' sources begin with. */
+  String getSourcePrefix() {
+    return getSourcePrefix(group, log.getPartition());
   }
 
-  /** Returns the checksum of every message, by which a mark names its incarnation of the topic. */
-  int getTopicChecksum() {
-    return start.topicId().hashCode();
+  private static String getSourceName(String group, TopicPartition partition) {
+    return getSourcePrefix(group, partition) + partition.partition();
+  }
+
+  private static String getSourcePrefix(String group, TopicPartition partition) {
+    return "kafka/%s/%s/".formatted(group, partition.topic());
+  }
+
+  MarkChecksums getMarkChecksums() {
+    return markChecksums;
+  }
+
+  DeliveryBound getDeliveryBound() {
+    return deliveryBound;
+  }
+
+  /** Returns a position before which every record was acknowledged or became a dead letter. */
+  long getSettledEnd() {
+    return start.delivery().settledEnd();
+  }
+
+  /**
+   * Returns whether the record at {@code position} was in the log that had {@code laterPosition}.
+   */
+  boolean isInLogOf(long position, long laterPosition) {
+    return LogPosition.isSameEpoch(position, laterPosition)
+        || log.hasEpoch(LogPosition.getEpoch(laterPosition));
+  }
+
+  /**
+   * Returns a position before which the samples show that the log is the one that was delivered.
+   */
+  long getVerifiedEnd() {
+    return Math.max(getSettledEnd(), verifiedEnd);
+  }
+
+  /** Returns whether a mark at {@code markPosition} shows that {@code position} was delivered. */
+  boolean isCoveredByMark(long position, long markPosition) {
+    boolean mayLackMark =
+        position >= getVerifiedEnd() && LogPosition.getEpoch(markPosition) < leaderEpoch;
+    return mayLackMark
+        ? log.hasRecordOfEndedEpoch(markPosition)
+        : isInLogOf(position, markPosition);
+  }
+
+  /**
+   * Returns the position from which on no member has delivered a record under the name of a new
+   * stream. Call it after a commit that followed the stream's lookup.
+   *
+   * @param ownEnd the end of this member's deliveries under that name
+   */
+  long findStreamStart(long ownEnd) {
+    long start = Math.max(getSettledEnd(), ownEnd);
+    long earlierEnd = deliveryBound.getEarlierEnd();
+    if (earlierEnd <= start) {
+      return start;
+    }
+    // The previous stream is gone, so it has no record that the log gains from now on.
+    long logEnd = log.tryFetchHighWatermark().orElse(LogPosition.NONE);
+    boolean isCurrent = logEnd >= getReadPosition() && LogPosition.getEpoch(logEnd) >= leaderEpoch;
+    long end = isCurrent ? Math.min(earlierEnd, logEnd) : earlierEnd;
+    if (end == LogPosition.NONE) {
+      throw log.createStaleLeaderError(leaderEpoch);
+    }
+    return Math.max(start, end);
   }
 
   long getReadPosition() {
     return readPosition.getPosition();
   }
 
-  /** See {@link ReadPosition#advance}. */
+  /** Notes that the consumer has made a new connection, perhaps to a broker that has restarted. */
+  void onReconnection() {
+    mayHaveOtherLog = true;
+  }
+
+  /**
+   * Verifies the log, if that is due and {@code polled} shows that it has a leader. If it returns
+   * true, discard {@code polled} and seek to {@link #getReadPosition}, because the consumer may
+   * have fetched from the log as it was before.
+   */
+  boolean verifyIfDue(ConsumerRecords<byte[], byte[]> polled) {
+    OffsetAndMetadata next = polled.nextOffsets().get(log.getPartition());
+    boolean hasAdvanced =
+        !polled.records(log.getPartition()).isEmpty()
+            || (next != null && next.offset() > LogPosition.getOffset(getReadPosition()));
+    if (!mayHaveOtherLog || !hasAdvanced) {
+      return false;
+    }
+    verifyLog();
+    mayHaveOtherLog = false;
+    // No sample covers the markers and aborted records after the last one, so they are read again.
+    if (samples.getEndOffset() < LogPosition.getOffset(getReadPosition())
+        && samples.getEndOffset() >= log.fetchStartOffset()) {
+      readPosition = new ReadPosition(log, samples.getEndPosition());
+    }
+    return true;
+  }
+
+  /** Verifies the log after an election, which an idle partition shows in no other way. */
+  void checkLeaderEpoch(int epoch) {
+    if (!hasVerifiedLog || epoch != leaderEpoch) {
+      verifyLog();
+      leaderEpoch = Math.max(leaderEpoch, epoch);
+    }
+  }
+
+  /** Fails if the log has other records than were read, unless its leader epochs explain that. */
+  private void verifyLog() {
+    if (!hasVerifiedLog) {
+      checkExpiredLog();
+    }
+    addSample();
+    if (countValidSamples(group, log, samples) < samples.samples().size()) {
+      throw new RestartRequiredException("Kafka has truncated the partition");
+    }
+    if (!hasVerifiedLog) {
+      verifiedEnd = Math.min(verifiedEnd, samples.getEndPosition());
+    }
+    deliveryBound.resolveEarlierEnd(log);
+    hasVerifiedLog = true;
+  }
+
+  /** Kafka forgets a leader epoch with its last record, and with it any truncation. */
+  private void checkExpiredLog() {
+    long startOffset = leaderEpoch == LogPosition.NO_EPOCH ? 0 : log.fetchStartOffset();
+    if (startOffset == 0
+        || startOffset > start.getOffset()
+        || LogPosition.getOffset(log.fetchEpochEnd(leaderEpoch)) > startOffset) {
+      return;
+    }
+    long logEnd =
+        log.tryFetchHighWatermark().orElseThrow(() -> log.createStaleLeaderError(leaderEpoch));
+    if (LogPosition.getEpoch(logEnd) > leaderEpoch) {
+      throw log.createDivergenceError(
+          "had an election while no source ran, and retains no record that would show a truncation",
+          startOffset);
+    }
+  }
+
+  private void addSample() {
+    if (lastUnsampledRecord != null) {
+      samples = samples.withRecords(unsampledCount, lastUnsampledRecord);
+      unsampledCount = 0;
+      lastUnsampledRecord = null;
+    }
+  }
+
+  private void countRecords(LogRead read) {
+    if (recount != null) {
+      recount.advance(read, samples);
+    }
+    long sampledEndOffset = samples.getEndOffset();
+    for (ConsumerRecord<byte[], byte[]> record : read.records()) {
+      if (record.offset() >= sampledEndOffset) {
+        unsampledCount++;
+        lastUnsampledRecord = record;
+      }
+    }
+    leaderEpoch = Math.max(leaderEpoch, LogPosition.getEpoch(read.endPosition()));
+  }
+
+  /** See {@link ReadPosition#advance}. Call {@link #verifyIfDue} first. */
   @Nullable LogRead advance(ConsumerRecords<byte[], byte[]> polled) {
     long position = getReadPosition();
     LogRead read = readPosition.advance(polled);
+    if (read != null) {
+      countRecords(read);
+    }
     if (read != null && !LogPosition.isSameEpoch(position, read.endPosition())) {
       for (ConsumerRecord<byte[], byte[]> record : read.records()) {
         addIfEpochEnd(position, LogPosition.of(record));
@@ -100,10 +280,23 @@ final class PartitionProgress {
     }
   }
 
-  /** {@code pendingPosition} is the first unacknowledged one, or {@link LogPosition#NONE}. */
-  Checkpoint createCheckpoint(long pendingPosition) {
-    return start.withPosition(
-        pendingPosition == LogPosition.NONE ? getReadPosition() : pendingPosition, epochEnds);
+  /**
+   * Returns the checkpoint to store.
+   *
+   * @param pendingPosition the first unacknowledged one, or {@link LogPosition#NONE}
+   * @param isClosing whether nothing more is delivered until a later checkpoint is committed
+   */
+  Checkpoint createCheckpoint(long pendingPosition, boolean isClosing) {
+    addSample();
+    long position = pendingPosition == LogPosition.NONE ? getReadPosition() : pendingPosition;
+    Checkpoint checkpoint =
+        start
+            .withPosition(position, epochEnds)
+            .withVerifiedEnd(
+                position < deliveryBound.getEarlierEnd() ? verifiedEnd : LogPosition.NONE)
+            .withBound(deliveryBound.proposeBound(getReadPosition(), isClosing))
+            .withSamples(leaderEpoch, samples);
+    return recount == null ? checkpoint : recount.restrict(checkpoint);
   }
 
   boolean hasHistoryId() {
@@ -124,12 +317,14 @@ final class PartitionProgress {
   /** Throws unless the {@code marks} of {@code route} agree with this partition's checkpoint. */
   void checkMarks(Route route, List<SourceMark> marks) {
     long highestOffset = -1;
+    long lowestOffset = Long.MAX_VALUE;
     long markEnd = 0;
     for (MarkedMessage mark : marks.stream().flatMap(it -> it.listMessages().stream()).toList()) {
       long offset = LogPosition.getOffset(mark.sequence());
       highestOffset = Math.max(highestOffset, offset);
+      lowestOffset = Math.min(lowestOffset, offset);
       markEnd = Math.max(markEnd, mark.sequence() + 1);
-      if (mark.checksum() != getTopicChecksum()) {
+      if (!markChecksums.isOfTopic(mark.checksum())) {
         throw new PawlException(
             ErrorCode.SOURCE_MISMATCH,
             ("stream %s has offset %d of source %s from other input: either the topic was recreated,"
@@ -138,79 +333,84 @@ final class PartitionProgress {
                 .formatted(route, offset, getSourceName()));
       }
     }
-    if (start.isFirstOffsetAssumed()
-        && highestOffset >= 0
-        && highestOffset + 1 < start.firstOffset()) {
-      throw createExpiryError(group, log.getPartition(), highestOffset + 1, start.firstOffset());
+    long historyId = HistoryMonitor.computeHistoryId(marks);
+    if (start.isFirstOffsetAssumed() && lowestOffset < start.firstOffset()) {
+      // The name has run before, and Kafka has lost its checkpoint.
+      if (highestOffset + 1 < start.firstOffset()) {
+        throw createExpiryError(group, log.getPartition(), highestOffset + 1, start.firstOffset());
+      } else if (historyId != 0) {
+        throw createLossError(0, start.firstOffset(), start.firstOffset());
+      }
     }
     if (lostMarkEndsByRoute.getOrDefault(route, -1L) == markEnd
         || (markEnd > Math.max(getReadPosition(), log.getKnownEnd())
             && log.hasLostInCurrentEpoch(markEnd))) {
       lostMarkEndsByRoute.put(route, markEnd);
-      throw createReusedOffsetsError(group, log.getPartition(), markEnd);
+      throw createReusedOffsetsError(markEnd);
     }
     lostMarkEndsByRoute.remove(route);
     // Before any send, which would move a mark past the records that Pawl has lost.
-    checkHistory(HistoryMonitor.computeHistoryId(marks));
+    checkHistory(historyId);
   }
 
   /**
-   * Returns the checkpoint from which a read omits no record that Kafka has and Pawl lacks.
+   * Returns the point from which a read omits no record that Kafka has and Pawl lacks.
    *
    * @param latest from {@link #createCheckpoint}
    * @param lowestMark fetches a position up to which Pawl has every record, in a new history. It is
    *     empty if Pawl cannot say yet, and the result then keeps its history id
-   * @param deliveredEnd fetches a position from which on no record was ever delivered. A checkpoint
-   *     can be far before it, or after it if compaction has dropped the first records
    * @param lossListener gets the checkpoint and the new history id before the error that names the
    *     offsets which that history may lack
    */
-  Checkpoint findResumeCheckpoint(
+  Resumption findResumption(
       Checkpoint latest,
       Supplier<OptionalLong> lowestMark,
-      LongSupplier deliveredEnd,
       ObjLongConsumer<Checkpoint> lossListener) {
     long startOffset = log.fetchStartOffset();
     Checkpoint checkpoint = validateCheckpoint(group, log, latest, startOffset);
-    if (latestHistoryId == checkpoint.historyId()) {
-      return checkpoint;
-    }
-    OptionalLong mark = lowestMark.get();
+    long historyId = latestHistoryId;
+    OptionalLong mark =
+        historyId == checkpoint.historyId() ? OptionalLong.empty() : lowestMark.get();
     if (mark.isEmpty()) {
-      return checkpoint;
+      return new Resumption(checkpoint, null);
     }
     long markPosition = mark.getAsLong();
+    long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
     long minOffset = Math.min(Math.max(startOffset, start.firstOffset()), checkpoint.getOffset());
-    long compactedEnd = log.mayBeCompacted() ? deliveredEnd.getAsLong() : 0;
-    boolean mayBeCompacted =
-        minOffset < LogPosition.getOffset(compactedEnd) && markPosition + 1 < compactedEnd;
-    if (markPosition >= 0
-        && !mayBeCompacted
-        && LogPosition.getOffset(markPosition) + 1 >= minOffset
-        && log.hasPosition(markPosition + 1)) {
-      return checkpoint
-          .withPosition(Math.min(markPosition + 1, checkpoint.position()))
-          .withHistoryId(latestHistoryId);
-    }
     // A reset raises the first offset past records that were applied.
     long firstAppliedOffset = start.isFirstOffsetAssumed() ? start.firstOffset() : 0;
-    long lossEndOffset = mayBeCompacted ? LogPosition.getOffset(compactedEnd) : minOffset;
-    if (lossEndOffset > firstAppliedOffset) {
-      lossListener.accept(checkpoint, latestHistoryId);
-      long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
-      throw new PawlException(
-          ErrorCode.CURSOR_EXPIRED,
-          ("after a restore or a loss, Pawl may lack the offsets {%s=%d} to %d, which Kafka may not"
-                  + " retain or a reset has skipped; reset that partition's offset of group '%s' to %d"
-                  + " to go on without them, as docs/kafka.md describes")
-              .formatted(
-                  log.getPartition(),
-                  Math.max(firstAppliedOffset, markEnd < lossEndOffset ? markEnd : 0),
-                  lossEndOffset - 1,
-                  group,
-                  minOffset));
+    long offset = minOffset;
+    if (markPosition >= 0 && markEnd >= minOffset && log.hasPosition(markPosition + 1)) {
+      offset = Math.min(markEnd, checkpoint.getOffset());
+    } else if (minOffset > firstAppliedOffset) {
+      lossListener.accept(checkpoint, historyId);
+      throw createLossError(
+          Math.max(firstAppliedOffset, markEnd < minOffset ? markEnd : 0), minOffset, minOffset);
     }
-    return checkpoint.rewindTo(minOffset, log).withHistoryId(latestHistoryId);
+    Checkpoint rewound =
+        checkpoint.rewindTo(Recount.findStartOffset(checkpoint.samples(), offset, minOffset), log);
+    Recount secondRead =
+        new Recount(
+            rewound.position(),
+            checkpoint.historyId(),
+            firstMissingOffset -> {
+              lossListener.accept(rewound, historyId);
+              return createLossError(
+                  firstMissingOffset, checkpoint.samples().getEndOffset(), minOffset);
+            });
+    return new Resumption(
+        rewound.withHistoryId(historyId),
+        rewound.getOffset() < checkpoint.samples().getEndOffset() ? secondRead : null);
+  }
+
+  /** Reports that Pawl may lack the offsets from {@code offset} up to {@code endOffset}. */
+  private PawlException createLossError(long offset, long endOffset, long resetOffset) {
+    return new PawlException(
+        ErrorCode.CURSOR_EXPIRED,
+        ("after a restore or a loss, Pawl may lack the offsets {%s=%d} to %d, which Kafka may not"
+                + " retain or a reset has skipped; reset that partition's offset of group '%s' to %d"
+                + " to go on without them, as docs/kafka.md describes")
+            .formatted(log.getPartition(), offset, endOffset - 1, group, resetOffset));
   }
 
   /**
@@ -232,7 +432,18 @@ final class PartitionProgress {
           log.getPartition(),
           LogPosition.getOffset(position));
     }
-    return checkpoint.withPosition(position);
+    Checkpoint shared = checkpoint.withPosition(position);
+    int validCount = countValidSamples(group, log, checkpoint.samples());
+    return validCount == checkpoint.samples().samples().size()
+        ? shared
+        : shared.rewindToSample(validCount, startOffset, log);
+  }
+
+  private static int countValidSamples(String group, PartitionLog log, RecordSamples samples) {
+    long endPosition = samples.getEndPosition();
+    return samples
+        .countValidSamples(log)
+        .orElseThrow(() -> createReusedOffsetsError(group, log.getPartition(), endPosition));
   }
 
   /** Finds the latest epoch that both logs have, as a Kafka follower does before it truncates. */
@@ -268,6 +479,10 @@ final class PartitionProgress {
   }
 
   /** Reports that the marks may take new records before {@code endPosition} for duplicates. */
+  PawlException createReusedOffsetsError(long endPosition) {
+    return createReusedOffsetsError(group, log.getPartition(), endPosition);
+  }
+
   private static PawlException createReusedOffsetsError(
       String group, TopicPartition partition, long endPosition) {
     return new PawlException(

@@ -133,6 +133,13 @@ final class RecordQueue {
     sentBytes = 0;
   }
 
+  /** Drops every record, to read them again from {@code position}. None may be sent. */
+  void rereadFrom(long position) {
+    unsent.clear();
+    unsentBytes = 0;
+    lagPosition = position;
+  }
+
   private void append(PendingRecord pending) {
     unsent.addLast(pending);
     unsentBytes += pending.sizeBytes;

@@ -15,6 +15,15 @@ sealed interface RecordRouter {
   /** Throws {@link IllegalArgumentException}, with the reason, if the record has no destination. */
   Destination findDestination(ConsumerRecord<byte[], byte[]> record);
 
+  /** Returns the command-line option that selects this routing. */
+  default String describeOption() {
+    return switch (this) {
+      case Fixed(String streamName) -> "--stream=" + streamName;
+      case ByHeader(String headerName) -> "--route-by-header=" + headerName;
+      case ByKeyPrefix() -> "--route-by-key-prefix";
+    };
+  }
+
   /** Sends every record to one stream. */
   record Fixed(String streamName) implements RecordRouter {
     @Override

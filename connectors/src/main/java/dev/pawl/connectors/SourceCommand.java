@@ -1,10 +1,18 @@
 package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.ResolveRoute;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PawlException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,6 +20,8 @@ import picocli.CommandLine.Option;
 /** {@code pawl connector run source}. */
 @Command(name = "source", description = "Sends a Kafka topic to Pawl, exactly once.")
 final class SourceCommand extends ConnectorRunner {
+  private static final int ATTEMPTS_PER_WARNING = 30;
+
   private static final class RoutingOptions {
     @Option(
         names = "--stream",
@@ -65,6 +75,7 @@ final class SourceCommand extends ConnectorRunner {
     KafkaSource.Options options =
         new KafkaSource.Options(
             name, topic, deadLetterTopic, createRouter(client), threadBufferBytes);
+    waitForClusterVersion(client);
     // The first thread that fails stops the others.
     CompletableFuture<Void> firstFailure = new CompletableFuture<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -78,6 +89,28 @@ final class SourceCommand extends ConnectorRunner {
       throw cause instanceof RuntimeException unchecked
           ? unchecked
           : new IllegalStateException(cause);
+    }
+  }
+
+  /** A cluster below version 4 stores no bindings, and an older node does not know the request. */
+  private void waitForClusterVersion(PawlClient client) {
+    for (int attempt = 0; !isStopping(); attempt++) {
+      try {
+        PawlClient.await(client.call(Frames.CATALOG_GROUP, new ResolveRoute("", "", "", false)));
+        return;
+      } catch (PawlException e) {
+        if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+          throw e;
+        } else if (attempt % ATTEMPTS_PER_WARNING == 0) {
+          LoggerFactory.getLogger(SourceCommand.class)
+              .warn(
+                  "Source {} waits for cluster version {}; upgrade every node and check"
+                      + " max-cluster-version, or run the source of the nodes' release",
+                  name,
+                  ClusterFeature.CONNECTOR_BINDINGS.getVersion());
+        }
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
     }
   }
 

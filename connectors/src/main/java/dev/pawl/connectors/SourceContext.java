@@ -2,6 +2,7 @@ package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
+import dev.pawl.protocol.CatalogRequest.RouteTarget;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 
@@ -9,7 +10,7 @@ import java.util.concurrent.Semaphore;
  * What the parts of one source thread share.
  *
  * @param requestPermits bounds the lookups and opens in flight
- * @param streamIdsByRoute the streams that were found, until a send to one fails
+ * @param targetsByRoute the streams that were found, until a send to one fails
  */
 record SourceContext(
     PawlClient client,
@@ -17,4 +18,4 @@ record SourceContext(
     DeadLetterWriter deadLetters,
     RecordRouter router,
     Semaphore requestPermits,
-    Map<Route, Integer> streamIdsByRoute) {}
+    Map<Route, RouteTarget> targetsByRoute) {}

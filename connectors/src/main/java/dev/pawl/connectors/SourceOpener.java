@@ -23,11 +23,15 @@ final class SourceOpener {
     this.sourceName = sourceName;
   }
 
-  /** Returns null if the caller must ask again later. */
-  @Nullable CompletableFuture<NamedSource> tryOpen(int streamId) {
+  /**
+   * Returns null if the caller must ask again later.
+   *
+   * @param isAfterFailure holds the stream's timers, since its records wait in every partition
+   */
+  @Nullable CompletableFuture<NamedSource> tryOpen(int streamId, boolean isAfterFailure) {
     CompletableFuture<SourceGroup> group = allStreams;
     if (group == null) {
-      allStreams = tryOpenGroup(PartitionRequest.ALL_STREAMS);
+      allStreams = tryOpenGroup(PartitionRequest.ALL_STREAMS, /* isAfterFailure= */ false);
       return null;
     } else if (!group.isDone()) {
       return null;
@@ -39,19 +43,22 @@ final class SourceOpener {
     if (source != null) {
       return CompletableFuture.completedFuture(source);
     }
-    CompletableFuture<SourceGroup> oneStream = tryOpenGroup(streamId);
+    CompletableFuture<SourceGroup> oneStream = tryOpenGroup(streamId, isAfterFailure);
     return oneStream == null
         ? null
         : oneStream.thenApply(opened -> requireNonNull(opened.takeSource(streamId)));
   }
 
-  private @Nullable CompletableFuture<SourceGroup> tryOpenGroup(int streamId) {
+  private @Nullable CompletableFuture<SourceGroup> tryOpenGroup(
+      int streamId, boolean isAfterFailure) {
     Semaphore permits = context.requestPermits();
-    return permits.tryAcquire()
-        ? context
-            .producer()
-            .openSourceGroup(streamId, sourceName)
-            .whenComplete((_, _) -> permits.release())
-        : null;
+    if (!permits.tryAcquire()) {
+      return null;
+    }
+    CompletableFuture<SourceGroup> group =
+        isAfterFailure
+            ? context.producer().reopenSourceGroup(streamId, sourceName)
+            : context.producer().openSourceGroup(streamId, sourceName);
+    return group.whenComplete((_, _) -> permits.release());
   }
 }

@@ -4,8 +4,10 @@ import dev.pawl.client.NamedSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.SendCallback;
 import dev.pawl.client.SendStatus;
-import dev.pawl.connectors.DeliveryProgress.Bounds;
-import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.ResolveRoute;
+import dev.pawl.protocol.CatalogRequest.RouteTarget;
+import dev.pawl.protocol.CatalogRequest.SetSourceStart;
+import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
@@ -13,7 +15,6 @@ import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +36,6 @@ final class StreamSender {
   private static final Logger LOG = LoggerFactory.getLogger(StreamSender.class);
   private static final long MIN_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 5000;
-  private static final Set<ErrorCode> UNROUTABLE_CODES =
-      EnumSet.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, ErrorCode.PERMISSION_DENIED);
   private static final Set<ErrorCode> FATAL_CODES =
       EnumSet.of(
           ErrorCode.CURSOR_EXPIRED,
@@ -52,18 +52,26 @@ final class StreamSender {
    * followsHistoryId} says whether the partition's history id preceded it too.
    */
   private record Resolving(
-      CompletableFuture<StreamDefinition> stream, long lastPosition, boolean followsHistoryId)
+      CompletableFuture<RouteTarget> target, long lastPosition, boolean followsHistoryId)
       implements State {}
 
-  private record Resolved(int streamId) implements State {}
+  private record Resolved(RouteTarget target) implements State {}
 
-  private record Opening(int streamId, CompletableFuture<NamedSource> source) implements State {}
+  private record Opening(RouteTarget target, CompletableFuture<NamedSource> source)
+      implements State {}
+
+  /** A namesake has no start, and only a member that still owns the partition can find it. */
+  private record ConfirmingOwner(RouteTarget target, NamedSource source, long commitCount)
+      implements State {}
+
+  private record Binding(NamedSource source, CompletableFuture<SourceStart> start)
+      implements State {}
 
   private record Sending(
       int streamId,
       NamedSource source,
       long highestMarkPosition,
-      Bounds earlierBounds,
+      RecordFilter filter,
       AtomicReference<@Nullable Failure> firstFailure)
       implements State {}
 
@@ -71,7 +79,7 @@ final class StreamSender {
   private final Route route;
   private final PartitionProgress progress;
   private final SourceOpener opener;
-  private final StreamBindings bindings;
+  private final LegacyBindings legacyBindings;
   private final RecordQueue queue = new RecordQueue();
 
   // The producer's thread updates these two.
@@ -80,18 +88,18 @@ final class StreamSender {
   /** The highest position that a mark or an answer says is, or may be, applied. */
   private final AtomicLong highestAppliedPosition = new AtomicLong(-1);
 
-  private long highestSentPosition = -1;
   private State state = new Closed(System.nanoTime());
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean hasUnflushedDeadLetters;
+  private boolean isStreamMissing;
 
   StreamSender(
       SourceContext context,
       Route route,
       PartitionProgress progress,
       SourceOpener opener,
-      StreamBindings bindings) {
-    this.bindings = bindings;
+      LegacyBindings legacyBindings) {
+    this.legacyBindings = legacyBindings;
     this.opener = opener;
     this.context = context;
     this.route = route;
@@ -107,23 +115,26 @@ final class StreamSender {
   }
 
   boolean isIdle() {
-    return queue.isEmpty();
+    return getFirstPosition() == LogPosition.NONE;
   }
 
-  boolean isSending() {
-    return state instanceof Sending;
+  /** Returns the lowest position that a restart must read again, or {@link LogPosition#NONE}. */
+  long getFirstPosition() {
+    return Math.min(queue.getFirstPosition(), getUnverifiedPosition());
+  }
+
+  private long getUnverifiedPosition() {
+    return state instanceof Sending sending
+        ? sending.filter().getUnverifiedPosition()
+        : LogPosition.NONE;
+  }
+
+  boolean isStreamMissing() {
+    return isStreamMissing;
   }
 
   boolean isClosed() {
     return state instanceof Closed;
-  }
-
-  /** Returns how far this sender has delivered the records of its stream's name. */
-  Bounds getBounds() {
-    long unansweredPosition = unansweredCount.get() > 0 ? highestSentPosition : -1;
-    return new Bounds(
-        Math.min(queue.getFirstPosition(), progress.getReadPosition()),
-        Math.max(unansweredPosition, highestAppliedPosition.get()) + 1);
   }
 
   /** Returns whether nothing was acknowledged since the last failure. */
@@ -145,12 +156,14 @@ final class StreamSender {
             case Closed closed ->
                 System.nanoTime() - closed.reopenAtNanos() >= 0 ? resolveStream(closed) : closed;
             case Resolving resolving ->
-                resolving.stream().isDone() ? checkStream(resolving) : resolving;
+                resolving.target().isDone() ? checkStream(resolving) : resolving;
             case Resolved resolved -> openSource(resolved);
             case Opening opening ->
                 opening.source().isDone() && unansweredCount.get() == 0
                     ? checkMarks(opening)
                     : opening;
+            case ConfirmingOwner confirming -> findStart(confirming);
+            case Binding binding -> binding.start().isDone() ? finishBinding(binding) : binding;
             case Sending sending -> sendRecords(sending, maxSentBytes);
           };
     } catch (PawlException e) {
@@ -165,81 +178,153 @@ final class StreamSender {
   }
 
   private State resolveStream(Closed closed) {
-    Integer knownId = context.streamIdsByRoute().get(route);
-    if (knownId != null) {
-      return new Resolved(knownId);
+    RouteTarget known = context.targetsByRoute().get(route);
+    if (known != null) {
+      return new Resolved(known);
     } else if (!context.requestPermits().tryAcquire()) {
       return closed;
     }
+    boolean writesDeadLetters = !(context.router() instanceof RecordRouter.Fixed);
     return new Resolving(
         context
             .client()
-            .call(Frames.CATALOG_GROUP, new DescribeStream(route.tenant(), route.stream()))
+            .call(
+                Frames.CATALOG_GROUP,
+                new ResolveRoute(
+                    route.tenant(), route.stream(), progress.getSourcePrefix(), writesDeadLetters))
+            .thenCompose(this::learnOrigin)
             .whenComplete((_, _) -> context.requestPermits().release()),
         queue.getLastUnsentPosition(),
         progress.hasHistoryId());
   }
 
+  /** The client needs a restored stream's hash function, and the tenant of every stream. */
+  private CompletableFuture<RouteTarget> learnOrigin(RouteTarget target) {
+    return context
+        .client()
+        .learnOrigins(Stream.ofNullable(target.stream()).toList())
+        .thenApply(_ -> target);
+  }
+
   private State checkStream(Resolving resolving) {
-    int streamId;
-    try {
-      streamId = PawlClient.await(resolving.stream()).id();
-    } catch (PawlException e) {
+    RouteTarget target = PawlClient.await(resolving.target());
+    Failure refusal = target.refusal();
+    if (refusal == null) {
+      context.targetsByRoute().put(route, target);
+      return new Resolved(target);
+    } else if (context.router() instanceof RecordRouter.Fixed) {
       // A missing fixed stream is a configuration error, so its records wait for it.
-      if (!UNROUTABLE_CODES.contains(e.getCode())
-          || context.router() instanceof RecordRouter.Fixed) {
-        throw e;
+      isStreamMissing = true;
+      if (unansweredCount.get() == 0) {
+        progress.getDeliveryBound().onRefusedFrom(getDeliveredEnd());
       }
-      if (!resolving.followsHistoryId()) {
-        // A restore of the stream causes a second read only if it changes the stored history id.
-        return new Closed(System.nanoTime() + Duration.ofMillis(MIN_BACKOFF_MILLIS).toNanos());
-      }
-      if (!bindings.tryBindMissing(route, e.getCode() == ErrorCode.PERMISSION_DENIED, getBounds())
-          || !bindings.getDeliveryLimit().allowsDelivery(resolving.lastPosition())) {
-        return resolving;
-      }
-      backoffMillis = MIN_BACKOFF_MILLIS;
-      queue.resumeReread();
-      for (PendingRecord pending = queue.peekUnsent();
-          pending != null && pending.position <= resolving.lastPosition();
-          pending = queue.peekUnsent()) {
+      throw refusal.toException();
+    } else if (!resolving.followsHistoryId()) {
+      // A restore of the stream causes a second read only if it changes the stored history id.
+      return new Closed(System.nanoTime() + Duration.ofMillis(MIN_BACKOFF_MILLIS).toNanos());
+    } else if (!progress.getDeliveryBound().tryDeliver(resolving.lastPosition())) {
+      return resolving;
+    }
+    backoffMillis = MIN_BACKOFF_MILLIS;
+    queue.resumeReread();
+    long appliedEnd =
+        Math.max(progress.getDeliveryBound().getEarlierEnd(), highestAppliedPosition.get() + 1);
+    for (PendingRecord pending = queue.peekUnsent();
+        pending != null && pending.position <= resolving.lastPosition();
+        pending = queue.peekUnsent()) {
+      if (target.isAfterRemoval()
+          && pending.position < progress.getSettledEnd()
+          && progress.isInLogOf(pending.position, progress.getSettledEnd())) {
+        queue.removeUnsent();
+      } else {
         String prefix =
-            bindings.mayBeApplied(route, pending.position)
+            pending.position < appliedEnd
                 ? "OUTCOME_UNKNOWN: an earlier read may have applied this record; "
                 : "";
-        bindings.addDelivery(pending.position);
-        context.deadLetters().write(pending.record, prefix + e.getCode() + ": " + e.getMessage());
-        queue.removeUnsent();
+        rejectUnsent(pending, prefix + refusal.code() + ": " + refusal.message());
       }
-      return new Closed(System.nanoTime());
     }
-    context.streamIdsByRoute().put(route, streamId);
-    return new Resolved(streamId);
+    return new Closed(System.nanoTime());
   }
 
   private State openSource(Resolved resolved) {
-    CompletableFuture<NamedSource> source = opener.tryOpen(resolved.streamId());
-    return source == null ? resolved : new Opening(resolved.streamId(), source);
+    isStreamMissing = false;
+    CompletableFuture<NamedSource> source =
+        opener.tryOpen(resolved.target().getStreamId(), isBackingOff());
+    return source == null ? resolved : new Opening(resolved.target(), source);
   }
 
   private State checkMarks(Opening opening) {
     NamedSource source = PawlClient.await(opening.source());
     progress.checkMarks(route, source.getMarks());
+    RouteTarget target = opening.target();
+    SourceStart stored = findOwnStart(target);
+    if (stored != null) {
+      return startSending(target.getStreamId(), source, stored);
+    }
+    target =
+        legacyBindings.mergeWith(
+            target, route, progress.getSourceName(), context.client().getRouting().partitioner());
+    SourceStart imported = findOwnStart(target);
+    if (imported != null) {
+      return storeStart(source, imported);
+    }
+    return target.isNamesake()
+        ? new ConfirmingOwner(target, source, progress.getDeliveryBound().requestCommit())
+        : startSending(target.getStreamId(), source, null);
+  }
+
+  private @Nullable SourceStart findOwnStart(RouteTarget target) {
+    String sourceName = progress.getSourceName();
+    return target.starts().stream()
+        .filter(start -> start.source().equals(sourceName))
+        .findAny()
+        .orElse(null);
+  }
+
+  private State findStart(ConfirmingOwner confirming) {
+    if (progress.getDeliveryBound().getCommitCount() < confirming.commitCount()) {
+      return confirming;
+    }
+    // Marks show that the stream has had records before, which it could lose again.
+    boolean hasMarks =
+        confirming.source().getMarks().stream().anyMatch(mark -> !mark.listMessages().isEmpty());
+    return storeStart(
+        confirming.source(),
+        new SourceStart(
+            confirming.target().getStreamId(),
+            progress.getSourceName(),
+            progress.findStreamStart(getDeliveredEnd()),
+            confirming.target().isAfterRemoval() && !hasMarks));
+  }
+
+  /** Returns the end of this member's deliveries under the name, once every send is answered. */
+  private long getDeliveredEnd() {
+    long firstPosition = Math.min(queue.getFirstPosition(), progress.getReadPosition());
+    return Math.max(firstPosition, highestAppliedPosition.get() + 1);
+  }
+
+  private State storeStart(NamedSource source, SourceStart start) {
+    context.targetsByRoute().remove(route);
+    return new Binding(
+        source, context.client().call(Frames.CATALOG_GROUP, new SetSourceStart(start)));
+  }
+
+  private State finishBinding(Binding binding) {
+    SourceStart start = PawlClient.await(binding.start());
+    return startSending(start.streamId(), binding.source(), start);
+  }
+
+  private State startSending(int streamId, NamedSource source, @Nullable SourceStart start) {
     long highestMarkPosition =
         source.getMarks().stream().mapToLong(SourceMark::sequence).max().orElseThrow();
-    Bounds earlierBounds =
-        bindings.tryBindStream(
-            route,
-            context.client().getRouting().partitioner(),
-            opening.streamId(),
-            source.getMarks().stream().anyMatch(mark -> !mark.listMessages().isEmpty()),
-            getBounds());
-    if (earlierBounds == null) {
-      return opening;
-    }
     highestAppliedPosition.accumulateAndGet(highestMarkPosition, Math::max);
     return new Sending(
-        opening.streamId(), source, highestMarkPosition, earlierBounds, new AtomicReference<>());
+        streamId,
+        source,
+        highestMarkPosition,
+        new RecordFilter(route, progress, source.getMarks(), start),
+        new AtomicReference<>());
   }
 
   private State sendRecords(Sending sending, long maxSentBytes) {
@@ -250,26 +335,24 @@ final class StreamSender {
     if (queue.getSentBytes() < maxSentBytes) {
       queue.resumeReread();
     }
-    Bounds earlierBounds = sending.earlierBounds();
     for (PendingRecord pending = queue.peekUnsent();
         pending != null && queue.getSentBytes() < maxSentBytes;
         pending = queue.peekUnsent()) {
-      long markPosition = findMarkPosition(sending, pending);
-      if (pending.position <= markPosition) {
-        skipDuplicate(pending, LogPosition.getEpoch(markPosition));
-      } else if (pending.position < earlierBounds.settledEnd()) {
-        skipDuplicate(pending, LogPosition.getEpoch(earlierBounds.settledEnd()));
-      } else if (pending.position < earlierBounds.unknownEnd()) {
-        rejectUnsent(
-            pending,
-            "OUTCOME_UNKNOWN: stream %s is new, and this record may have been applied to an earlier stream of that name, or be a dead letter already"
-                .formatted(route));
-      } else if (bindings.getDeliveryLimit().allowsDelivery(pending.position)
-          && trySend(sending, pending)) {
-        queue.markSent();
-      } else {
-        break;
+      // NamedSource would expect a replay to include the mark's own record, which may be gone.
+      switch (sending.filter().decide(pending, findMarkPosition(sending, pending))) {
+        case RecordFilter.Skip() -> queue.removeUnsent();
+        case RecordFilter.Reject(String reason) -> rejectUnsent(pending, reason);
+        case RecordFilter.Send() -> {
+          if (!progress.getDeliveryBound().tryDeliver(pending.position)
+              || !trySend(sending, pending)) {
+            return sending;
+          }
+          queue.markSent();
+        }
       }
+    }
+    if (queue.isEmpty()) {
+      sending.filter().verifyMarksBefore(progress.getReadPosition());
     }
     return sending;
   }
@@ -281,22 +364,6 @@ final class StreamSender {
     Partitioner partitioner = context.client().getRouting().partitioner();
     int partition = partitioner.getPartition(sending.streamId(), pending.key);
     return sending.source().getMarks().get(partition - 1).sequence();
-  }
-
-  /**
-   * {@link NamedSource} would expect a replay to include the mark's own record, which compaction or
-   * truncation may have removed. A record below the mark was applied if it was in the mark's log.
-   */
-  private void skipDuplicate(PendingRecord pending, int markEpoch) {
-    if (LogPosition.getEpoch(pending.position) != markEpoch
-        && !progress.getLog().hasEpoch(markEpoch)) {
-      String reason =
-          "OUTCOME_UNKNOWN: Pawl has applied records of leader epoch %d, which Kafka has lost, and may or may not have applied this one"
-              .formatted(markEpoch);
-      rejectUnsent(pending, reason);
-    } else {
-      queue.removeUnsent();
-    }
   }
 
   private void rejectUnsent(PendingRecord pending, String reason) {
@@ -324,12 +391,15 @@ final class StreamSender {
         };
     if (!sending
         .source()
-        .trySend(pending.position, progress.getTopicChecksum(), pending.message, callback, 0)) {
+        .trySend(
+            pending.position,
+            sending.filter().computeChecksum(pending),
+            pending.message,
+            callback,
+            0)) {
       return false;
     }
     unansweredCount.incrementAndGet();
-    highestSentPosition = pending.position;
-    bindings.addDelivery(pending.position);
     return true;
   }
 
@@ -342,7 +412,10 @@ final class StreamSender {
         cause.getCode(),
         cause.getMessage());
     queue.rewind();
-    context.streamIdsByRoute().remove(route);
+    if (getUnverifiedPosition() != LogPosition.NONE) {
+      queue.rereadFrom(getFirstPosition());
+    }
+    context.targetsByRoute().remove(route);
     long reopenAtNanos = System.nanoTime() + Duration.ofMillis(backoffMillis).toNanos();
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
     return new Closed(reopenAtNanos);

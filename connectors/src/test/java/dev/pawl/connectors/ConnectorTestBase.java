@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -153,6 +154,11 @@ abstract class ConnectorTestBase {
   static TopicPartition createPartition(String topic) throws IOException {
     kafka.createTopic(topic, 1);
     return new TopicPartition(topic, 0);
+  }
+
+  static void createCompactedTopic(String topic) throws IOException {
+    kafka.createTopic(
+        new NewTopic(topic, Map.of(0, List.of(1))).configs(Map.of("cleanup.policy", "compact")));
   }
 
   static void deployCounter(Route route) throws Exception {
@@ -299,6 +305,29 @@ abstract class ConnectorTestBase {
         List.of(new TopicPartition("dead-letters", 0)), new HashMap<>(), letters::add);
     letters.removeIf(letter -> !getHeader(letter, "pawl-origin").startsWith(topic + "/"));
     return letters;
+  }
+
+  static List<String> readDeadLetterErrors(String topic) {
+    return readDeadLettersOf(topic).stream()
+        .map(letter -> getHeader(letter, "pawl-error"))
+        .toList();
+  }
+
+  /** Rewrites a stopped source's offset and its copy as build b222fc28 and release 0.2.0 would. */
+  static void convertToVersion2(TopicPartition partition, String copyPrefix) throws Exception {
+    String name = partition.topic();
+    Checkpoint checkpoint = Checkpoint.parse(kafka.fetchCommit(name, partition));
+    String metadata = "2 %s 0 false %d".formatted(checkpoint.topicId(), checkpoint.historyId());
+    kafka.commitOffset(name, partition, LogPosition.toKafkaOffset(checkpoint.position(), metadata));
+    writeProgress(
+        name, name + "/" + name + "/0", copyPrefix + checkpoint.position() + " " + metadata);
+  }
+
+  static void writeProgress(String name, String key, String value) {
+    sendRecords(
+        List.of(
+            new CompactedTopic(kafka.getClients(), "pawl-offsets-" + name)
+                .createRecord(key, value)));
   }
 
   static String getHeader(ConsumerRecord<byte[], byte[]> record, String name) {

@@ -51,7 +51,8 @@ class CursorTopicTest {
                   CURSOR_TOPIC, "cursor".getBytes(UTF_8), cursor.getBytes(UTF_8))));
 
       assertThat(new CursorTopic(kafka.getClients(), "sink").readProgress())
-          .isEqualTo(new CursorTopic.Progress(Cursor.parse(cursor), LastRecords.NONE, List.of()));
+          .isEqualTo(
+              new CursorTopic.Progress(Cursor.parse(cursor), LastRecords.NONE, List.of(), 0));
     }
   }
 

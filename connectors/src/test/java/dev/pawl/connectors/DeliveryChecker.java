@@ -77,6 +77,14 @@ final class DeliveryChecker {
     }
   }
 
+  /** A harmless election looks like a truncation only if every read record has expired. */
+  void addElectionReport(TopicPartition partition, long committedOffset, long logStartOffset) {
+    countEvent("reports of an election in an expired partition");
+    if (committedOffset > logStartOffset) {
+      addViolation("reported a harmless election", partition + " at " + committedOffset);
+    }
+  }
+
   /** The report can excuse only outputs of records up to {@code lastId}. */
   void addSinkReport(TopicPartition partition, long lastId) {
     countEvent("reports of a lost transaction");

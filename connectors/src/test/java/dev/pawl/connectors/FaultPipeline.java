@@ -159,7 +159,12 @@ final class FaultPipeline implements AutoCloseable {
           new TopicPartition(inputTopic, Integer.parseInt(truncation.group(1)));
       long offset = Long.parseLong(truncation.group(2));
       long startOffset = new PartitionLog(kafka.getClients(), partition).fetchStartOffset();
-      environment.checker().addTruncationReport(partition, offset, startOffset);
+      if (isSafe && message.contains("had an election while no source ran")) {
+        long committedOffset = kafka.fetchCommittedOffset(inputTopic, partition);
+        environment.checker().addElectionReport(partition, committedOffset, startOffset);
+      } else {
+        environment.checker().addTruncationReport(partition, offset, startOffset);
+      }
       resetOffset(partition, Long.parseLong(truncation.group(3)));
     } else {
       environment.checker().countEvent("other exits");

@@ -2,20 +2,15 @@ package dev.pawl.connectors;
 
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pawl.protocol.Principal;
-import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +37,8 @@ class RecreatedStreamTest extends ConnectorTestBase {
     writeRounds(partition, route + "/", 2, 2);
     waitForRounds(route, 2);
 
+    // These records pass the bound up to which the killed source could still deliver.
+    writeRounds(partition, name + "-refused/events/", 2, 3);
     // The running source still has the id of the removed stream.
     waitForCommitAtEnd(name, partition);
     client.getAdmin().removeTenant(name);
@@ -66,90 +63,70 @@ class RecreatedStreamTest extends ConnectorTestBase {
     waitForRounds(route, 2);
   }
 
-  @Test
-  void streamThatWasCreatedBeforeACrashGetsItsFirstRecords() throws Exception {
-    TopicPartition partition = createPartition("idle");
-    writeRounds(partition, "idle/events/", 1, 1);
-    ChildJvm source = startNamedSource("idle", "idle", BY_PREFIX, 1);
-    waitForCommitAtEnd("idle", partition);
-    Route route = createStream("idle");
-    CompactedTopic bindings = new CompactedTopic(kafka.getClients(), "pawl-offsets-idle");
-    waitUntil(
-        "the name has a second binding",
-        () ->
-            bindings.readValues().entrySet().stream()
-                .anyMatch(
-                    entry ->
-                        entry.getKey().endsWith(" " + route) && entry.getValue().contains(" ")));
-    source.sendSignal("KILL");
-    waitForExit(source);
-    writeRounds(partition, route + "/", 2, 2);
-
-    startSource("idle", BY_PREFIX);
-
-    waitForRounds(route, 2);
-  }
-
-  @Test
-  void streamThatWasCreatedAfterACrashGetsItsFirstRecords() throws Exception {
-    TopicPartition partition = createPartition("down");
-    writeRounds(partition, "down/events/", 1, 1);
-    try (ChildJvm _ = startNamedSource("down", "down", BY_PREFIX, 1)) {
-      waitForCommitAtEnd("down", partition);
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "existing"})
+  void streamThatWasCreatedAfterACleanStopGetsItsBacklog(String name) throws Exception {
+    Route route = new Route(name, "events");
+    TopicPartition partition = createPartition(name);
+    if (name.equals("existing")) {
+      createStream(name);
     }
-    Route route = createStream("down");
-    writeRounds(partition, route + "/", 2, 2);
-
-    runSourceToEnd(partition, BY_PREFIX);
-
-    assertThat(readUncommittedOutputs(route)).as("outputs of the new stream").hasSize(KEY_COUNT);
-  }
-
-  @Test
-  void streamThatWasRecreatedAfterACrashGetsOnlyItsOwnRecords() throws Exception {
-    Route route = createStream("recreated");
-    TopicPartition partition = createPartition("recreated");
     writeRounds(partition, route + "/", 1, 1);
-    try (ChildJvm _ = startNamedSource("recreated", "recreated", BY_PREFIX, 1)) {
-      waitForRounds(route, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+    if (name.equals("existing")) {
+      client.getAdmin().removeTenant(name);
     }
-    client.getAdmin().removeTenant("recreated");
-    createStream("recreated");
+    createStream(name);
     writeRounds(partition, route + "/", 2, 2);
 
     runSourceToEnd(partition, BY_PREFIX);
 
-    assertThat(readUncommittedOutputs(route)).hasSize(KEY_COUNT);
     waitForRounds(route, 2);
+    assertThat(readDeadLettersOf(name)).hasSize(name.equals("existing") ? 0 : KEY_COUNT);
   }
 
   @Test
-  void recordIsNotDeliveredUnlessItsDeliveryLimitIsStored() throws Exception {
-    Route route = createStream("limit");
-    TopicPartition partition = createPartition("limit");
-    List<String> keyPrefixes = List.of(route + "/", "limit/missing/");
-    writeRounds("limit", keyPrefixes, 1, 1);
-    ChildJvm source = startNamedSource("limit", "limit", BY_PREFIX, 1);
-    waitForCommitAtEnd("limit", partition);
-    refuseWrites("pawl-offsets-limit");
+  void recordsThatACrashedSourceMayHaveDeliveredAreDeadLetters() throws Exception {
+    Route route = createStream("crashed");
+    TopicPartition partition = createPartition("crashed");
+    writeRounds(partition, route + "/", 1, 1);
+    try (ChildJvm _ = startNamedSource("crashed", "crashed", BY_PREFIX, 1)) {
+      waitForCommitAtEnd("crashed", partition);
+    }
+    long bound = Checkpoint.parse(kafka.fetchCommit("crashed", partition)).delivery().bound();
+    int unknownCount = Math.toIntExact(LogPosition.getOffset(bound)) - KEY_COUNT;
+    client.getAdmin().removeTenant("crashed");
+    createStream("crashed");
+    writeRounds(partition, route + "/", 2, 3);
 
-    writeRounds("limit", keyPrefixes, 2, 2);
+    runSourceToEnd(partition, BY_PREFIX);
 
-    checkFailure(source, "larger than the max message size");
-    waitForRounds(route, 1);
-    assertThat(readDeadLettersOf("limit")).hasSize(KEY_COUNT);
+    assertThat(unknownCount).isBetween(1, KEY_COUNT);
+    assertThat(readUncommittedOutputs(route)).hasSize(2 * KEY_COUNT - unknownCount);
+    assertThat(readDeadLetterErrors("crashed"))
+        .hasSize(unknownCount)
+        .allMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
   }
 
-  private void refuseWrites(String topic) throws Exception {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    var change =
-        new AlterConfigOp(new ConfigEntry("max.message.bytes", "1"), AlterConfigOp.OpType.SET);
-    kafka.getAdmin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
-    var record = new CompactedTopic(kafka.getClients(), topic).createRecord("probe", "");
-    try (var producer = kafka.getClients().createProducer(Map.of())) {
-      waitUntil(
-          topic + " refuses writes", () -> catchThrowable(producer.send(record)::get) != null);
-    }
+  @Test
+  void restoredNamesakeKeepsItsStart() throws Exception {
+    Route route = createStream("kept");
+    TopicPartition partition = createPartition("kept");
+    writeRounds(partition, route + "/", 1, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+    client.getAdmin().removeTenant("kept");
+    createStream("kept");
+    startSource("kept", BY_PREFIX);
+    writeRounds(partition, route + "/", 2, 2);
+    waitForRounds(route, 2);
+    String backupId = createBackup();
+    writeRounds(partition, route + "/", 3, 3);
+    waitForCommitAtEnd("kept", partition);
+
+    replaceTenant(backupId, "kept");
+
+    waitForRounds(route, 2, 3);
+    assertThat(readDeadLettersOf("kept")).isEmpty();
   }
 
   @Test
@@ -174,17 +151,13 @@ class RecreatedStreamTest extends ConnectorTestBase {
 
     waitUntil(
         "both rounds are dead letters", () -> readDeadLettersOf("narrow").size() == 2 * KEY_COUNT);
-    List<String> errors =
-        readDeadLettersOf("narrow").stream()
-            .map(letter -> getHeader(letter, "pawl-error"))
-            .toList();
+    List<String> errors = readDeadLetterErrors("narrow");
     assertThat(errors.subList(0, KEY_COUNT)).allMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
     assertThat(errors.subList(KEY_COUNT, 2 * KEY_COUNT))
         .noneMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
   }
 
   @Test
-  @ExpectedFailure(value = "clients5/05", message = "dead letters of applied records")
   void appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore() throws Exception {
     Route route = createStream("second");
     createStream("first");

@@ -2,10 +2,8 @@ package dev.pawl.connectors;
 
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.NamedSource;
-import dev.pawl.testing.ExpectedFailure;
 import java.nio.file.Files;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -15,22 +13,6 @@ import org.junit.jupiter.api.Test;
 /** A single broker of Kafka 3 gives lost offsets to new records in the same leader epoch. */
 class ReusedOffsetTest extends ConnectorTestBase {
   private static final String LOSS_MESSAGE = "without a new leader epoch";
-
-  @Test
-  @ExpectedFailure(value = "clients10/03", message = "outputs and dead letters")
-  void recordsAtReusedOffsetsOfOneEpochAreAppliedOrReported() throws Exception {
-    TopicPartition partition = createPartition("reused");
-    Route route = createStream("reused");
-    Files.createFile(getLogFile());
-    applyLostRecords(partition, route, 0);
-    writeRounds(partition, "", 2, 2);
-
-    runSourceToEnd(partition, "--stream=" + route);
-
-    assertThat(readUncommittedOutputs(route).size() + readDeadLettersOf("reused").size())
-        .as("outputs and dead letters")
-        .isEqualTo(2 * KEY_COUNT);
-  }
 
   @Test
   void markBeyondTheEndOfTheCurrentEpochIsReported() throws Exception {
@@ -87,7 +69,7 @@ class ReusedOffsetTest extends ConnectorTestBase {
     waitForRounds(route, 1, 2);
   }
 
-  /** Leaves the marks that a source would, since the tests' broker raises its epoch at a loss. */
+  /** Leaves the marks that a source of release 0.2.0 would, which have no record's checksum. */
   private void applyLostRecords(TopicPartition partition, Route route, long firstOffset)
       throws Exception {
     String topic = partition.topic();

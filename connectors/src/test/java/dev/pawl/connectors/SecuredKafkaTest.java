@@ -87,7 +87,8 @@ class SecuredKafkaTest extends ConnectorTestBase {
         "pawl-offsets-in",
         AclOperation.CREATE,
         AclOperation.READ,
-        AclOperation.WRITE);
+        AclOperation.WRITE,
+        AclOperation.DESCRIBE_CONFIGS);
     grantOperations(ResourceType.GROUP, "in", AclOperation.READ);
     grantOperations(
         ResourceType.TOPIC,
@@ -100,7 +101,8 @@ class SecuredKafkaTest extends ConnectorTestBase {
         "pawl-cursor-out",
         AclOperation.CREATE,
         AclOperation.READ,
-        AclOperation.WRITE);
+        AclOperation.WRITE,
+        AclOperation.DESCRIBE_CONFIGS);
     grantOperations(ResourceType.TRANSACTIONAL_ID, "pawl-sink-out", AclOperation.WRITE);
     configureLogin("/token");
 

@@ -1,10 +1,10 @@
 package dev.pawl.connectors;
 
+import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.pawl.protocol.Output;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Restarts sinks whose topics disagree with their cursors. Each has the name of its tenant. */
@@ -80,7 +81,6 @@ class SinkRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "clients9/03", message = "outputs after the loss")
   void lossOfTheFirstTransactionIsReported() throws Exception {
     Route route = createStream("unrecorded");
     createPartition("unrecorded");
@@ -94,6 +94,48 @@ class SinkRecoveryTest extends ConnectorTestBase {
         "the sink exits or writes",
         () -> !restarted.process().isAlive() || readOutputIds("unrecorded").contains(next.getId()));
     assertThat(readOutputIds("unrecorded")).as("outputs after the loss").isEmpty();
+    Matcher option = Pattern.compile("--accept-data-loss=start:\\d+").matcher(getLogText());
+    assertThat(option.find()).as("the error names an option").isTrue();
+
+    copyOutput(route, "last", option.group());
+    assertThat(readOutputIds("unrecorded")).hasSize(2);
+    kafka.truncateSegments(Map.of("pawl-cursor-unrecorded", 0L, "unrecorded", 0L));
+    checkFailure(startSink(route, option.group()), "has lost every cursor");
+  }
+
+  @Test
+  void addedPartitionsMoveNoKey() throws Exception {
+    Route route = createStream("added");
+    createPartition("added");
+    copyOutput(route, "first");
+    for (int index = 1; index < 4; index++) {
+      kafka.addPartition(new TopicPartition("added", index));
+    }
+    createKeys("").forEach(key -> emitOutput(route, key));
+
+    startSink(route);
+
+    waitUntil("the subscription is committed", () -> readUncommittedOutputs(route).isEmpty());
+    waitUntil("the marker is written", () -> readOutputIds("added").size() > 1);
+    assertThat(readOutputIds("added")).hasSize(1 + KEY_COUNT);
+  }
+
+  @Test
+  void outputsWhoseCommitMarkerIsLostAreReported() throws Exception {
+    Route route = createStream("unmarked");
+    createPartition("unmarked");
+    copyOutput(route, "key");
+    kafka.truncateSegment("unmarked", kafka.getSegmentBytes("unmarked") - 1);
+    // The producer's next marker ends the open transaction too.
+    try (var producer =
+        kafka.getClients().createProducer(Map.of("transactional.id", "pawl-sink-unmarked"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("unmarked", new byte[1], new byte[1])).get();
+      producer.abortTransaction();
+    }
+
+    checkFailure(startSink(route), "Kafka has lost committed outputs", "--accept-data-loss=0:0:");
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.pawl.connectors;
 
+import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,41 +43,25 @@ class SourceRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
-  void restoreIsReportedForACompactedTopicUntilTheOffsetIsReset() throws Exception {
+  void restoreIsNoErrorIfCompactionHasRemovedNothing() throws Exception {
     Route route = createStream("compacted");
     TopicPartition partition = createCompactedPartition("compacted");
     String backupId = createBackup();
-    writeRounds(partition, route + "/", 1, 1);
+    try (var producer = kafka.getClients().createProducer(Map.of("transactional.id", "rounds"))) {
+      producer.initTransactions();
+      for (int round = 1; round <= 2; round++) {
+        producer.beginTransaction();
+        KafkaSink.commitRecords(
+            producer, createRounds("compacted", 0, List.of(route + "/"), round, round));
+      }
+    }
     runSourceToEnd(partition, BY_PREFIX);
     replaceTenant(backupId, "compacted");
+    writeRounds(partition, route + "/", 3, 3);
 
-    checkFailure(startSource("compacted", BY_PREFIX), "{compacted-0=0} to 49");
-
-    kafka.commitOffset("compacted", partition, new OffsetAndMetadata(0));
-    startSource("compacted", BY_PREFIX);
-    waitForRounds(route, 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"deleted", "reset"})
-  void restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart(String name) throws Exception {
-    Route route = createStream(name);
-    TopicPartition partition = createCompactedPartition(name);
-    String backupId = createBackup();
-    writeRounds(partition, route + "/", 1, 1);
     runSourceToEnd(partition, BY_PREFIX);
-    replaceTenant(backupId, name);
-    if (name.equals("deleted")) {
-      kafka.getAdmin().deleteConsumerGroups(List.of(name)).all().get();
-    } else {
-      kafka.commitOffset(name, partition, new OffsetAndMetadata(0));
-    }
 
-    checkFailure(startSource(name, BY_PREFIX), "{" + name + "-0=0} to 49");
-
-    kafka.commitOffset(name, partition, new OffsetAndMetadata(0));
-    startSource(name, BY_PREFIX);
-    waitForRounds(route, 1);
+    waitForRounds(route, 1, 2, 3);
   }
 
   @ParameterizedTest
@@ -106,34 +92,93 @@ class SourceRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "kafka6/01", message = "the source has exited")
   void restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted() throws Exception {
-    Route route = createStream("policy");
+    // The sources' offsets are at the end, deleted and reset. Each has the name of its tenant.
+    List<String> names = List.of("committed", "deleted", "reset");
     TopicPartition partition = createPartition("policy");
+    for (String name : names) {
+      createStream(name);
+    }
     String backupId = createBackup();
-    writeRounds(partition, route + "/", 1, 2);
-    runSourceToEnd(partition, BY_PREFIX);
+    writeRounds(partition, "", 1, 2);
+    for (String name : names) {
+      ChildJvm source = startPolicySource(name);
+      waitForCommitAtEnd(name, partition);
+      source.stop();
+    }
     setTopicConfig("policy", "segment.ms", "1000");
     setTopicConfig("policy", "cleanup.policy", "compact");
     waitUntil(
-        "offset 0 is compacted",
+        "round 1 is compacted",
         () -> {
           // Kafka compacts a segment only after a write has closed it.
-          writeRecords("policy", List.of(route + "/filler"), new byte[0]);
+          writeRecords("policy", List.of("filler"), "0".getBytes(UTF_8));
           List<Long> offsets = new ArrayList<>();
           kafka.readRecords(
               List.of(partition), new HashMap<>(), record -> offsets.add(record.offset()));
           return !offsets.contains(0L);
         });
     setTopicConfig("policy", "cleanup.policy", "delete");
-    replaceTenant(backupId, "policy");
+    kafka.deleteGroup("deleted");
+    kafka.commitOffset("reset", partition, new OffsetAndMetadata(0));
 
-    ChildJvm source = startSource("policy", BY_PREFIX);
+    for (String name : names) {
+      replaceTenant(backupId, name);
+      checkFailure(startPolicySource(name), "Pawl may lack the offsets {policy-0=0} to 99");
+    }
+    checkFailure(startPolicySource("committed"), "Pawl may lack the offsets {policy-0=0} to 99");
 
-    waitUntil(
-        "the source exits or applies a record",
-        () -> !source.process().isAlive() || !readUncommittedOutputs(route).isEmpty());
-    assertThat(source.process().isAlive()).as("the source has exited").isFalse();
+    kafka.commitOffset("committed", partition, new OffsetAndMetadata(0));
+    startPolicySource("committed");
+    waitForCommitAtEnd("committed", partition);
+    assertThat(readUncommittedOutputs(new Route("committed", "events")))
+        .hasSizeGreaterThan(KEY_COUNT);
+  }
+
+  private ChildJvm startPolicySource(String name) throws IOException {
+    return startNamedSource(name, "policy", "--stream=" + name + "/events", 1);
+  }
+
+  @Test
+  void changedRoutingIsRefused() throws Exception {
+    Route route = createStream("routing");
+    TopicPartition partition = createPartition("routing");
+    writeRounds(partition, route + "/", 1, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+
+    checkFailure(startSource("routing", "--stream=" + route), "has run with " + BY_PREFIX);
+    kafka.commitOffset("routing", partition, new OffsetAndMetadata(0));
+    checkFailure(startSource("routing", "--route-by-header=a b"), "has run with " + BY_PREFIX);
+  }
+
+  @Test
+  void progressTopicWithRetentionIsRefused() throws Exception {
+    createPartition("expiring");
+    createPartition("pawl-offsets-expiring");
+
+    checkFailure(startSource("expiring", BY_PREFIX), "'pawl-offsets-expiring' has cleanup.policy");
+  }
+
+  @Test
+  void resetWithoutACopyOfTheCheckpointHidesNoRestore() throws Exception {
+    Route route = createStream("copyless");
+    String routing = "--stream=" + route;
+    TopicPartition partition = createPartition("copyless");
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, routing);
+    String backupId = createBackup();
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, routing);
+    replaceTenant(backupId, "copyless");
+    kafka.getAdmin().deleteTopics(List.of("pawl-offsets-copyless")).all().get();
+    kafka.commitOffset("copyless", partition, new OffsetAndMetadata(2 * KEY_COUNT));
+    writeRounds(partition, "", 3, 3);
+
+    checkFailure(startSource("copyless", routing), "{copyless-0=50} to 99");
+
+    kafka.commitOffset("copyless", partition, new OffsetAndMetadata(KEY_COUNT));
+    startSource("copyless", routing);
+    waitForRounds(route, 1, 2, 3);
   }
 
   private static void setTopicConfig(String topic, String name, String value) {
@@ -178,6 +223,24 @@ class SourceRecoveryTest extends ConnectorTestBase {
     createStream("waiting");
 
     startSource("waiting", "--stream=" + route);
+
+    waitForRounds(route, 2);
+  }
+
+  @Test
+  void waitingRecordsOfEveryPartitionReachTheRecreatedStream() throws Exception {
+    Route route = createStream("fixed");
+    kafka.createTopic("fixed", 4);
+    startNamedSource("fixed", "fixed", "--stream=" + route, 1);
+    writeRounds("fixed", List.of(""), 1, 1);
+    for (int index = 0; index < 4; index++) {
+      waitForCommitAtEnd("fixed", new TopicPartition("fixed", index));
+    }
+    client.getAdmin().removeTenant("fixed");
+    writeRounds("fixed", List.of(""), 2, 2);
+    waitUntil("the source backs off", () -> getLogText().contains("in 400 ms"));
+
+    createStream("fixed");
 
     waitForRounds(route, 2);
   }

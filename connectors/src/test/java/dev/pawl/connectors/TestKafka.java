@@ -11,6 +11,7 @@ import java.io.PrintStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -36,6 +38,7 @@ import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.utils.Utils;
 
 /** A real Kafka cluster on loopback, whose node 1 is the KRaft controller. */
 final class TestKafka implements AutoCloseable {
@@ -167,6 +170,51 @@ final class TestKafka implements AutoCloseable {
       }
     }
     startNode(CONTROLLER_ID);
+  }
+
+  /** Restarts node 1 after it has copied its files, as for a snapshot of its disk. */
+  void createSnapshot() throws IOException {
+    stopNode(CONTROLLER_ID);
+    copyDirectory(directory.resolve("broker-1"), directory.resolve("snapshot"));
+    startNode(CONTROLLER_ID);
+  }
+
+  /**
+   * Restarts node 1 with the snapshot's metadata, so that it repeats the leader epochs since. Only
+   * the first partitions of {@code topics} lose their later records, or all if there are none.
+   */
+  void restoreSnapshot(String... topics) throws IOException {
+    stopNode(CONTROLLER_ID);
+    List<String> names =
+        topics.length == 0
+            ? List.of("")
+            : Stream.concat(Stream.of("__cluster_metadata"), Stream.of(topics))
+                .map(topic -> topic + "-0")
+                .toList();
+    for (String name : names) {
+      copyDirectory(
+          directory.resolve("snapshot").resolve(name), directory.resolve("broker-1").resolve(name));
+    }
+    for (String name :
+        List.of(
+            ".kafka_cleanshutdown",
+            "recovery-point-offset-checkpoint",
+            "replication-offset-checkpoint")) {
+      Files.copy(
+          directory.resolve("snapshot").resolve(name),
+          directory.resolve("broker-1").resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    startNode(CONTROLLER_ID);
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    Utils.delete(target.toFile());
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
   }
 
   private Path getSegmentFile(String topic) {

@@ -4,7 +4,6 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -119,7 +118,6 @@ class UncleanElectionTest extends ConnectorTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "J8", message = "the source has reported round 3")
   void truncationIsReportedAfterRetentionHasReachedTheCheckpoint() throws Exception {
     Route route = createStream("expired");
     TopicPartition partition = new TopicPartition("expired", 0);
@@ -139,6 +137,36 @@ class UncleanElectionTest extends ConnectorTestBase {
         "the source has exited or continued",
         () -> !source.isAlive() || readUncommittedOutputs(route).size() > 2 * KEY_COUNT);
     assertThat(!source.isAlive()).as("the source has reported round 3").isTrue();
+    assertThat(getLogText()).contains("had an election while no source ran", "offset to 100,");
+
+    kafka.commitOffset("expired", partition, new OffsetAndMetadata(2 * KEY_COUNT));
+    startSource("expired", "--stream=" + route);
+    waitForRounds(route, 1, 2, 4);
+  }
+
+  @Test
+  void electionInAnExpiredPartitionIsNoErrorWhileItsSourceRuns() throws Exception {
+    Route route = createStream("watched");
+    TopicPartition partition = new TopicPartition("watched", 0);
+    createTopic("watched", Map.of(0, List.of(2, 3)));
+    writeRounds(partition, "", 1, 1);
+    ChildJvm source = startSource("watched", "--stream=" + route);
+    waitForCommitAtEnd("watched", partition);
+    kafka.deleteRecordsBefore(partition, KEY_COUNT);
+    kafka.stopNode(2);
+    PartitionLog log = new PartitionLog(kafka.getClients(), partition);
+    waitUntil(
+        "the source has stored the new leader epoch",
+        () -> {
+          int epoch = Checkpoint.parse(kafka.fetchCommit("watched", partition)).leaderEpoch();
+          return epoch > 0 && epoch == LogPosition.getEpoch(log.tryFetchHighWatermark().orElse(0));
+        });
+    source.stop();
+    writeRounds(partition, "", 2, 2);
+
+    startSource("watched", "--stream=" + route);
+
+    waitForRounds(route, 1, 2);
   }
 
   @Test
@@ -198,7 +226,7 @@ class UncleanElectionTest extends ConnectorTestBase {
   void sinkReportsLostTransactionUntilThatLossIsAccepted() throws Exception {
     Route route = createStream("sunk");
     createTopic("sunk-inputs", Map.of(0, List.of(1)));
-    createTopic("pawl-cursor-sunk", Map.of(0, List.of(1)));
+    createCompactedTopic("pawl-cursor-sunk");
     createTopic("sunk", Map.of(0, List.of(2, 3)));
     TopicPartition partition = new TopicPartition("sunk", 0);
     startSource("sunk-inputs", "--stream=" + route);
@@ -229,7 +257,7 @@ class UncleanElectionTest extends ConnectorTestBase {
   @Test
   void sinkDoesNotCommitTheRecordsOfAnAbortWhoseMarkerIsLost() throws Exception {
     Route route = createStream("aborted");
-    createTopic("pawl-cursor-aborted", Map.of(0, List.of(1)));
+    createCompactedTopic("pawl-cursor-aborted");
     createTopic("aborted", Map.of(0, List.of(2, 3)));
     TopicPartition partition = new TopicPartition("aborted", 0);
     try (var earlierSink =
@@ -303,18 +331,12 @@ class UncleanElectionTest extends ConnectorTestBase {
         .toList();
   }
 
-  /** Returns the origin and the error code of every dead letter. */
+  /** Returns the origin and the error code of every dead letter of {@link #TOPIC}. */
   private static List<String> readDeadLetterCodes() {
-    List<String> letters = new ArrayList<>();
-    kafka.readRecords(
-        List.of(new TopicPartition("dead-letters", 0)),
-        new HashMap<>(),
-        record ->
-            letters.add(
-                getHeader(record, "pawl-origin")
-                    + " "
-                    + getHeader(record, "pawl-error").split(":", 2)[0]));
-    return letters;
+    return readDeadLettersOf(TOPIC).stream()
+        .map(
+            it -> getHeader(it, "pawl-origin") + " " + getHeader(it, "pawl-error").split(":", 2)[0])
+        .toList();
   }
 
   private static int fetchLeaderId(TopicPartition partition) {

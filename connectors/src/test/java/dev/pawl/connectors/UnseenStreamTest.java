@@ -1,71 +1,33 @@
 package dev.pawl.connectors;
 
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-/** A stream has its name while no source that stores bindings can see it. */
+/** A stream has its name while no source of this release delivers to it. */
 class UnseenStreamTest extends ConnectorTestBase {
   @Test
-  void restoredStreamGetsTheRecordsThatASourceWithoutBindingsSentToIt() throws Exception {
-    Route route = createStream("rollback");
-    TopicPartition partition = createPartition("rollback");
+  void restoredNamesakeWithoutAStartSkipsNothing() throws Exception {
+    Route route = createStream("unbound");
+    TopicPartition partition = createPartition("unbound");
     deliverRound(partition, route, 1);
     recreateTenant(route);
     String backupId = createBackup();
-    deliverRoundWithoutBindings(partition, route, 2);
-    String key = route.toString();
-    String unboundHistory = readBinding(partition, key);
-    ChildJvm source = startSource("rollback", BY_PREFIX);
-    waitUntil(
-        "the source binds the name", () -> !readBinding(partition, key).equals(unboundHistory));
-    source.stop();
-    replaceTenant(backupId, "rollback");
-
-    deliverRound(partition, route, 3);
-
-    checkRounds(route, 2, 3);
-  }
-
-  @Test
-  void restoredStreamGetsNoRecordOfAPredecessorThatWasRestoredLater() throws Exception {
-    Route route = createStream("order");
-    TopicPartition partition = createPartition("order");
-    deliverRound(partition, route, 1);
-    String firstBackupId = createBackup();
-    recreateTenant(route);
-    String secondBackupId = createBackup();
-    replaceTenant(firstBackupId, "order");
     deliverRound(partition, route, 2);
-    replaceTenant(secondBackupId, "order");
+    replaceTenant(backupId, "unbound");
 
     deliverRound(partition, route, 3);
 
-    checkRounds(route, 2, 3);
-  }
-
-  @Test
-  void restoredStreamGetsTheDeadLettersFromAfterItsRemoval() throws Exception {
-    Route route = createStream("successor");
-    TopicPartition partition = createPartition("successor");
-    deliverRound(partition, route, 1);
-    recreateTenant(route);
-    String backupId = createBackup();
-    client.getAdmin().removeTenant("successor");
-    deliverRound(partition, route, 2);
-    restoreTenant(backupId, "successor");
-
-    deliverRound(partition, route, 3);
-
-    checkRounds(route, 2, 3);
+    checkRounds(route, 3);
+    assertThat(readDeadLetterErrors("unbound"))
+        .hasSize(2 * KEY_COUNT)
+        .allMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
   }
 
   @Test
@@ -87,18 +49,10 @@ class UnseenStreamTest extends ConnectorTestBase {
     Route route = createStream("idle");
     TopicPartition partition = createPartition("idle");
     deliverRoundWithoutBindings(partition, route, 1);
-    // The source binds this name's next stream from a listing, which also has the idle stream.
-    Route probe = new Route("idle", "probe");
-    writeRounds(partition, probe + "/", 1, 1);
-    ChildJvm source = startNamedSource("idle", "idle", BY_PREFIX, 1);
-    waitForCommitAtEnd("idle", partition);
-    deployCounter(probe);
-    waitUntil(
-        "the source has listed the streams",
-        () -> readBinding(partition, probe.toString()).startsWith("existing"));
-    source.stop();
+    deliverRound(partition, new Route("idle", "other"), 1);
     recreateTenant(route);
     kafka.commitOffset("idle", partition, new OffsetAndMetadata(0));
+    runSourceToEnd(partition, BY_PREFIX);
 
     deliverRound(partition, route, 2);
 
@@ -131,42 +85,33 @@ class UnseenStreamTest extends ConnectorTestBase {
   }
 
   @Test
-  void recordThatASourceWithoutBindingsAppliedHasAnUnknownOutcome() throws Exception {
-    Route route = createStream("upgrade");
-    TopicPartition partition = createPartition("upgrade");
-    deliverRoundWithoutBindings(partition, route, 1);
-    client.getAdmin().removeTenant("upgrade");
-    deliverRound(partition, new Route("upgrade", "other"), 2);
-    int earlierLetterCount = readDeadLettersOf("upgrade").size();
-    kafka.commitOffset("upgrade", partition, new OffsetAndMetadata(0));
+  void startOfRelease020IsImported() throws Exception {
+    Route route = createStream("imported");
+    TopicPartition partition = createPartition("imported");
+    writeRecords("imported", List.of("unroutable"), new byte[0]);
+    runSourceToEnd(partition, BY_PREFIX);
+    convertToVersion2(partition, "+");
+    // Release 0.2.0 has given round 1 to a stream that was removed before cluster version 4.
+    writeRounds(partition, route + "/", 1, 2);
+    Partitioner partitioner = client.getRouting().partitioner();
+    String stream =
+        Partitioner.computeHash(partitioner.hashKey0(), partitioner.hashKey1(), new byte[0], 0, 0)
+            + ","
+            + client.findStream(route.tenant(), route.stream()).id();
+    long start = LogPosition.of(0, 1 + KEY_COUNT);
+    String topicId = KafkaCluster.fetchTopicId(kafka.getAdmin(), "imported").toString();
+    writeProgress(
+        "imported",
+        topicId + " 0 imported " + route,
+        "existing:%1$d,0:%2$s:%2$s:%1$d,0 missing:0,0".formatted(start, stream));
 
+    runSourceToEnd(partition, BY_PREFIX);
+    checkRounds(route, 2);
+
+    kafka.getAdmin().deleteTopics(List.of("pawl-offsets-imported")).all().get();
+    kafka.commitOffset("imported", partition, new OffsetAndMetadata(0));
     deliverRound(partition, route, 3);
-
-    List<String> errors =
-        readDeadLettersOf("upgrade").stream()
-            .skip(earlierLetterCount)
-            .filter(letter -> new String(letter.key(), UTF_8).startsWith(route + "/"))
-            .map(letter -> getHeader(letter, "pawl-error"))
-            .toList();
-    assertThat(errors).hasSize(2 * KEY_COUNT);
-    assertThat(errors.subList(0, KEY_COUNT)).allMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
-    assertThat(errors.subList(KEY_COUNT, 2 * KEY_COUNT))
-        .allMatch(error -> error.startsWith("NOT_FOUND"));
-  }
-
-  @Test
-  void bindingInAnotherFormatIsAClearError() throws Exception {
-    TopicPartition partition = createPartition("format");
-    CompactedTopic topic = openOffsetsTopic(partition);
-    topic.createIfMissing(kafka.getAdmin(), 1, 1);
-    String key = KafkaCluster.fetchTopicId(kafka.getAdmin(), "format") + " 0 format acme/gps";
-    try (var producer = kafka.getClients().createProducer(Map.of())) {
-      producer.send(topic.createRecord(key, "17,23,0,0")).get();
-    }
-
-    checkFailure(
-        startSource("format", BY_PREFIX),
-        "'acme/gps' in a format that this build of Pawl does not read");
+    checkRounds(route, 2, 3);
   }
 
   private static void recreateTenant(Route route) throws Exception {
@@ -187,37 +132,9 @@ class UnseenStreamTest extends ConnectorTestBase {
     waitForRounds(route, rounds);
   }
 
-  /** Leaves the compacted topic as build b222fc28 would: only with new copies, without a sign. */
   private void deliverRoundWithoutBindings(TopicPartition partition, Route route, int round)
       throws Exception {
-    CompactedTopic topic = openOffsetsTopic(partition);
-    topic.createIfMissing(kafka.getAdmin(), 1, 1);
-    Map<String, String> earlierValues = topic.readValues();
     deliverRound(partition, route, round);
-    try (var producer = kafka.getClients().createProducer(Map.of())) {
-      for (Map.Entry<String, String> entry : topic.readValues().entrySet()) {
-        String key = entry.getKey();
-        String value =
-            key.contains(" ") ? earlierValues.get(key) : entry.getValue().replace("+", "");
-        producer
-            .send(
-                value == null
-                    ? new ProducerRecord<>(topic.getPartition().topic(), key.getBytes(UTF_8), null)
-                    : topic.createRecord(key, value))
-            .get();
-      }
-    }
-  }
-
-  private static String readBinding(TopicPartition partition, String streamName) {
-    return openOffsetsTopic(partition).readValues().entrySet().stream()
-        .filter(entry -> entry.getKey().endsWith(" " + streamName))
-        .map(Map.Entry::getValue)
-        .findAny()
-        .orElseThrow();
-  }
-
-  private static CompactedTopic openOffsetsTopic(TopicPartition partition) {
-    return new CompactedTopic(kafka.getClients(), "pawl-offsets-" + partition.topic());
+    convertToVersion2(partition, "");
   }
 }

@@ -324,17 +324,21 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /**
    * What a stream name refers to.
    *
-   * @param refusal why the token can send to no stream of that name; {@code streamId} is then 0
+   * @param refusal why the token can send to no stream of that name; {@code stream} is then null
    * @param isNamesake see {@link ConnectorBinding.Namesake}
    * @param isAfterRemoval whether the name's previous stream was removed on request, with no
    *     accepted loss or restore of its tenant since
    */
   record RouteTarget(
-      int streamId,
+      @Nullable StreamDefinition stream,
       @Nullable Failure refusal,
       boolean isNamesake,
       boolean isAfterRemoval,
-      List<SourceStart> starts) {}
+      List<SourceStart> starts) {
+    public int getStreamId() {
+      return stream == null ? 0 : stream.id();
+    }
+  }
 
   /** Stores {@code start} unless its stream has one for that source, and returns the stored one. */
   @Operation(roles = SEND, effect = IDEMPOTENT)

@@ -17,6 +17,7 @@ import dev.pawl.protocol.ConnectorBinding.UsedName;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -46,30 +47,28 @@ final class ConnectorCommands {
   }
 
   RouteTarget resolveRoute(ResolveRoute request) {
-    int streamId;
+    StreamDefinition stream;
     try {
-      streamId =
-          Checks.getStream(catalog, principal, request.tenant(), request.stream())
-              .definition()
-              .id();
+      stream =
+          Checks.getStream(catalog, principal, request.tenant(), request.stream()).definition();
     } catch (PawlException e) {
       if (e.getCode() == ErrorCode.UNAVAILABLE) {
         throw e;
       }
       boolean isRemoved = e.getCode() == ErrorCode.NOT_FOUND && addMissingName(request);
-      return new RouteTarget(0, e.toFailure(), false, isRemoved, List.of());
+      return new RouteTarget(null, e.toFailure(), false, isRemoved, List.of());
     }
-    Namesake namesake = bindings.findBinding(new Namesake(streamId, false, 0));
+    Namesake namesake = bindings.findBinding(new Namesake(stream.id(), false, 0));
     if (namesake != null && catalog.getEnforcement().isPending()) {
       // A partition may still apply records to the previous stream.
       throw new PawlException(ErrorCode.UNAVAILABLE, "a change to the catalog is not in force yet");
     }
     return new RouteTarget(
-        streamId,
+        stream,
         null,
         namesake != null,
         namesake != null && namesake.followsRemoval() && !hasLossSince(namesake.lossIdFloor()),
-        bindings.listStarts(streamId, request.sourcePrefix()));
+        bindings.listStarts(stream.id(), request.sourcePrefix()));
   }
 
   /** Returns whether the name's last stream is known to have been removed on request. */

@@ -1,0 +1,171 @@
+package dev.pawl.connectors;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * What a source has read from one Kafka partition, by content: the checksums of some records, and
+ * the number of records between them. The last sample is the last record that was read. Its text is
+ * {@code END_POSITION:RECORD_COUNT:CHECKSUM,...}.
+ *
+ * @param samples oldest first, and never empty
+ */
+record RecordSamples(List<Sample> samples) {
+  /** Keeps a checkpoint below Kafka's default limit of 4 KiB on an offset's metadata. */
+  private static final int MAX_SAMPLE_COUNT = 32;
+
+  /** Bounds the requests of one verification, since Kafka may have removed every sampled record. */
+  static final int MAX_READ_COUNT = 4;
+
+  private static final long UNKNOWN = -1;
+
+  /**
+   * The end of one range of the log, which starts at the previous sample.
+   *
+   * @param recordCount the records that were read from the range, or -1
+   * @param checksum that of the record before {@code endPosition}, or -1
+   */
+  record Sample(long endPosition, long recordCount, long checksum) {
+    long getEndOffset() {
+      return LogPosition.getOffset(endPosition);
+    }
+
+    boolean hasRecordCount() {
+      return recordCount != UNKNOWN;
+    }
+  }
+
+  /** Returns the samples of a log of which nothing before {@code position} is known. */
+  static RecordSamples startAt(long position) {
+    return new RecordSamples(List.of(new Sample(position, UNKNOWN, UNKNOWN)));
+  }
+
+  /** Returns the CRC-32C of the record's timestamp, key and value. */
+  static long computeChecksum(ConsumerRecord<byte[], byte[]> record) {
+    CRC32C crc = new CRC32C();
+    crc.update(
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+            .putLong(record.timestamp())
+            .putInt(record.key() == null ? -1 : record.key().length)
+            .array());
+    if (record.key() != null) {
+      crc.update(record.key());
+    }
+    if (record.value() != null) {
+      crc.update(record.value());
+    }
+    return crc.getValue();
+  }
+
+  static RecordSamples parse(String text) {
+    return new RecordSamples(
+        Arrays.stream(text.split(",", -1))
+            .map(field -> Arrays.stream(field.split(":", 3)).mapToLong(Long::parseLong).toArray())
+            .map(values -> new Sample(values[0], values[1], values[2]))
+            .toList());
+  }
+
+  String encode() {
+    return samples.stream()
+        .map(sample -> sample.endPosition() + ":" + sample.recordCount() + ":" + sample.checksum())
+        .collect(joining(","));
+  }
+
+  long getEndPosition() {
+    return samples.getLast().endPosition();
+  }
+
+  long getEndOffset() {
+    return samples.getLast().getEndOffset();
+  }
+
+  /** Adds the {@code recordCount} records since the last sample, up to {@code lastRecord}. */
+  RecordSamples withRecords(long recordCount, ConsumerRecord<byte[], byte[]> lastRecord) {
+    return withSample(
+        new Sample(LogPosition.of(lastRecord) + 1, recordCount, computeChecksum(lastRecord)));
+  }
+
+  /** Adds the unknown range up to {@code position}, if that follows the last sample. */
+  private RecordSamples skipTo(long position) {
+    return LogPosition.getOffset(position) > getEndOffset()
+        ? withSample(new Sample(position, UNKNOWN, UNKNOWN))
+        : this;
+  }
+
+  /**
+   * Compares the last sample that the leader epochs of {@code log} still cover with its record.
+   * Returns the number of samples that still describe the log, or none if its content differs.
+   */
+  OptionalInt countValidSamples(PartitionLog log) {
+    int validCount = samples.size();
+    int missingCount = 0;
+    for (int index = samples.size() - 1; index >= 0 && missingCount < MAX_READ_COUNT; index--) {
+      Sample sample = samples.get(index);
+      long end = sample.endPosition();
+      int epoch = LogPosition.getEpoch(end);
+      if (epoch == LogPosition.NO_EPOCH) {
+        validCount = log.hasPosition(end) ? validCount : index;
+      } else if (log.fetchEpochEnd(epoch) < end) {
+        if (log.hasLostInCurrentEpoch(end)) {
+          return OptionalInt.empty();
+        }
+        validCount = index;
+      } else if (sample.checksum() != UNKNOWN) {
+        OptionalLong checksum = log.fetchChecksum(end - 1);
+        if (checksum.isPresent()) {
+          return checksum.getAsLong() == sample.checksum()
+              ? OptionalInt.of(validCount)
+              : OptionalInt.empty();
+        }
+        missingCount++;
+      }
+    }
+    return OptionalInt.of(validCount);
+  }
+
+  /** Returns the first {@code count} samples, for a read from {@code position}. */
+  RecordSamples keepFirst(int count, long position) {
+    return count == 0
+        ? startAt(position)
+        : new RecordSamples(samples.subList(0, count)).skipTo(position);
+  }
+
+  /** Beyond the limit, it joins the two ranges that are shortest for their distance to the end. */
+  private RecordSamples withSample(Sample last) {
+    List<Sample> result = new ArrayList<>(samples);
+    result.add(last);
+    if (result.size() > MAX_SAMPLE_COUNT) {
+      int bestIndex = 1;
+      for (int index = 2; index < result.size() - 1; index++) {
+        if (computeJoinCost(result, index) < computeJoinCost(result, bestIndex)) {
+          bestIndex = index;
+        }
+      }
+      Sample removed = result.remove(bestIndex);
+      Sample next = result.get(bestIndex);
+      long recordCount =
+          removed.hasRecordCount() && next.hasRecordCount()
+              ? removed.recordCount() + next.recordCount()
+              : UNKNOWN;
+      result.set(bestIndex, new Sample(next.endPosition(), recordCount, next.checksum()));
+    }
+    return new RecordSamples(List.copyOf(result));
+  }
+
+  private static double computeJoinCost(List<Sample> samples, int index) {
+    Sample next = samples.get(index + 1);
+    if (samples.get(index).hasRecordCount() != next.hasRecordCount()) {
+      return Double.POSITIVE_INFINITY; // The known count would be lost.
+    }
+    double length = (double) (next.getEndOffset() - samples.get(index - 1).getEndOffset());
+    return length / (samples.getLast().getEndOffset() - samples.get(index).getEndOffset());
+  }
+}

@@ -1,0 +1,95 @@
+package dev.pawl.connectors;
+
+import dev.pawl.connectors.RecordSamples.Sample;
+import dev.pawl.protocol.PawlException;
+import java.util.function.LongFunction;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a second read with the {@link RecordSamples} of the first, after Pawl may have lost
+ * records. Compaction removes records without moving the log's start, so only their number shows
+ * it. A range whose count is unknown must have a record at every offset.
+ */
+final class Recount {
+  private final long previousHistoryId;
+  private final LongFunction<PawlException> reportShortfall;
+  private long verifiedPosition;
+  private long recordCount;
+  private boolean isComplete;
+
+  /**
+   * Starts at {@code position}.
+   *
+   * @param reportShortfall gets the first offset that may lack a record
+   */
+  Recount(long position, long previousHistoryId, LongFunction<PawlException> reportShortfall) {
+    verifiedPosition = position;
+    this.previousHistoryId = previousHistoryId;
+    this.reportShortfall = reportShortfall;
+  }
+
+  /**
+   * Returns where to start in order to verify the records from {@code offset} on. That is the
+   * previous sample, down to {@code minOffset}, if the range has gaps such as transaction markers.
+   */
+  static long findStartOffset(RecordSamples samples, long offset, long minOffset) {
+    Sample previous = null;
+    for (Sample sample : samples.samples()) {
+      if (sample.getEndOffset() > offset) {
+        return previous != null
+                && previous.getEndOffset() >= minOffset
+                && sample.hasRecordCount()
+                && sample.recordCount() < sample.getEndOffset() - previous.getEndOffset()
+            ? previous.getEndOffset()
+            : offset;
+      }
+      previous = sample;
+    }
+    return offset;
+  }
+
+  /**
+   * Returns {@code checkpoint} as it must be stored: a restart counts what is not applied again.
+   */
+  Checkpoint restrict(Checkpoint checkpoint) {
+    return isComplete && checkpoint.getOffset() >= LogPosition.getOffset(verifiedPosition)
+        ? checkpoint
+        : checkpoint
+            .withPosition(Math.min(checkpoint.position(), verifiedPosition))
+            .withHistoryId(previousHistoryId);
+  }
+
+  /** Counts {@code read}, until a read has passed the last of {@code samples}. */
+  void advance(LogRead read, RecordSamples samples) {
+    for (ConsumerRecord<byte[], byte[]> record : read.records()) {
+      isComplete = isComplete || verifyUpTo(record.offset(), samples);
+      recordCount++;
+    }
+    isComplete = isComplete || verifyUpTo(LogPosition.getOffset(read.endPosition()), samples);
+  }
+
+  /** Verifies the ranges that end at or before {@code offset}, and returns whether none is left. */
+  private boolean verifyUpTo(long offset, RecordSamples samples) {
+    @Nullable Sample previous = null;
+    for (Sample sample : samples.samples()) {
+      long verifiedOffset = LogPosition.getOffset(verifiedPosition);
+      if (sample.getEndOffset() > offset) {
+        return false;
+      } else if (sample.getEndOffset() > verifiedOffset) {
+        boolean isWholeRange = previous != null && previous.getEndOffset() == verifiedOffset;
+        long expectedCount =
+            isWholeRange && sample.hasRecordCount()
+                ? sample.recordCount()
+                : sample.getEndOffset() - verifiedOffset;
+        if (recordCount < expectedCount) {
+          throw reportShortfall.apply(verifiedOffset);
+        }
+        verifiedPosition = sample.endPosition();
+        recordCount = 0;
+      }
+      previous = sample;
+    }
+    return true;
+  }
+}

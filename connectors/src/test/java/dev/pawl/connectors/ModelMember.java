@@ -1,0 +1,192 @@
+package dev.pawl.connectors;
+
+import dev.pawl.connectors.PartitionProgress.Resumption;
+import dev.pawl.protocol.ConnectorBinding.SourceStart;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.Sources;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * One owner of a {@link ModelLog}, which drives the source's real {@link PartitionProgress} and
+ * {@link RecordFilter} as {@link KafkaSource} and {@link StreamSender} do, for one stream name.
+ */
+final class ModelMember {
+  private static final Route ROUTE = new Route("acme", "gps");
+  private static final int PAWL_PARTITION_COUNT = 3;
+
+  /** A consumer group, which takes commits only from its latest member. */
+  static final class Group {
+    OffsetAndMetadata offset =
+        Checkpoint.createFirst("a".repeat(22), 0)
+            .withRouting("--model")
+            .withHistoryId(0)
+            .toKafkaOffset();
+    ModelMember owner;
+  }
+
+  /** A stream of Pawl. */
+  static final class Stream {
+    record Applied(int id, int checksum) {}
+
+    final boolean isNamesake;
+
+    /** The messages that the marks cover. */
+    final NavigableMap<Long, Applied> appliedByPosition = new TreeMap<>();
+
+    final List<Integer> appliedIds = new ArrayList<>();
+    SourceStart start;
+    long historyId;
+    boolean isRemoved;
+
+    Stream(boolean isNamesake) {
+      this.isNamesake = isNamesake;
+    }
+
+    List<SourceMark> getMarks() {
+      return IntStream.range(0, PAWL_PARTITION_COUNT).mapToObj(this::getMark).toList();
+    }
+
+    private SourceMark getMark(int partition) {
+      long historyEpoch = partition == 0 ? historyId : 0;
+      return appliedByPosition.descendingMap().entrySet().stream()
+          .filter(entry -> entry.getValue().id() % PAWL_PARTITION_COUNT == partition)
+          .findFirst()
+          .map(
+              it ->
+                  new SourceMark(0, it.getKey(), it.getValue().checksum(), historyEpoch, List.of()))
+          .orElse(new SourceMark(0, Sources.NO_SEQUENCE, 0, historyEpoch, List.of()));
+    }
+  }
+
+  private final ModelLog log;
+  private final Group group;
+  private final Deque<PendingRecord> queue = new ArrayDeque<>();
+  private PartitionProgress progress;
+  private Stream stream;
+  private List<SourceMark> marks;
+  private RecordFilter filter;
+
+  /** The history id whose loss an error has reported, or null. */
+  Long reportedHistoryId;
+
+  ModelMember(ModelLog log, Group group) {
+    this.log = log;
+    this.group = group;
+    group.owner = this;
+    start(new Resumption(Checkpoint.parse(group.offset), null));
+  }
+
+  PartitionProgress getProgress() {
+    return progress;
+  }
+
+  void read(int maxOffsetCount) {
+    long offset = LogPosition.getOffset(progress.getReadPosition());
+    // The consumer itself notices these.
+    if (offset < log.startOffset
+        || offset > log.endOffset
+        || !log.open().hasPosition(progress.getReadPosition())) {
+      throw new RestartRequiredException("the offset is out of range");
+    }
+    ConsumerRecords<byte[], byte[]> polled = log.poll(offset, maxOffsetCount);
+    LogRead read = progress.verifyIfDue(polled) ? null : progress.advance(polled);
+    if (read != null) {
+      read.records().forEach(record -> queue.add(new PendingRecord(record, "key")));
+    }
+  }
+
+  /** Keeps sending to the stream that it has opened, until that is removed. */
+  void deliver(Stream current, int maxCount, IntConsumer writeDeadLetter) {
+    if ((filter == null || stream.isRemoved) && (queue.isEmpty() || !tryOpen(current))) {
+      return;
+    }
+    for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
+      PendingRecord pending = queue.getFirst();
+      int partition = ModelLog.getId(pending.record) % PAWL_PARTITION_COUNT;
+      switch (filter.decide(pending, marks.get(partition).sequence())) {
+        case RecordFilter.Skip() -> {}
+        case RecordFilter.Reject _ -> writeDeadLetter.accept(ModelLog.getId(pending.record));
+        case RecordFilter.Send() -> {
+          if (!progress.getDeliveryBound().tryDeliver(pending.position)) {
+            return;
+          }
+          if (pending.position > stream.getMark(partition).sequence()) {
+            apply(pending.record, filter.computeChecksum(pending));
+          }
+        }
+      }
+      queue.removeFirst();
+    }
+    if (queue.isEmpty()) {
+      filter.verifyMarksBefore(progress.getReadPosition());
+    }
+  }
+
+  boolean tryCommit(boolean isClosing) {
+    Checkpoint checkpoint = createCheckpoint(isClosing);
+    if (group.owner == this) {
+      group.offset = checkpoint.toKafkaOffset();
+      progress.getDeliveryBound().onCommitted(checkpoint.delivery().bound());
+    }
+    return group.owner == this;
+  }
+
+  void restart(Stream current) {
+    start(
+        progress.findResumption(
+            createCheckpoint(/* isClosing= */ true),
+            () ->
+                OptionalLong.of(
+                    current.getMarks().stream()
+                        .mapToLong(SourceMark::sequence)
+                        .min()
+                        .orElseThrow()),
+            (_, historyId) -> reportedHistoryId = historyId));
+  }
+
+  private void apply(ConsumerRecord<byte[], byte[]> record, int checksum) {
+    int id = ModelLog.getId(record);
+    stream.appliedByPosition.put(LogPosition.of(record), new Stream.Applied(id, checksum));
+    stream.appliedIds.add(id);
+  }
+
+  private boolean tryOpen(Stream current) {
+    List<SourceMark> openedMarks = current.getMarks();
+    progress.checkMarks(ROUTE, openedMarks);
+    if (current.isNamesake && current.start == null) {
+      if (!tryCommit(/* isClosing= */ false)) {
+        return false;
+      }
+      long position = progress.findStreamStart(queue.getFirst().position);
+      current.start = new SourceStart(0, progress.getSourceName(), position, true);
+    }
+    stream = current;
+    marks = openedMarks;
+    filter = new RecordFilter(ROUTE, progress, marks, current.start);
+    return true;
+  }
+
+  private Checkpoint createCheckpoint(boolean isClosing) {
+    long firstPosition = queue.isEmpty() ? LogPosition.NONE : queue.getFirst().position;
+    return progress.createCheckpoint(
+        filter == null ? firstPosition : Math.min(firstPosition, filter.getUnverifiedPosition()),
+        isClosing);
+  }
+
+  private void start(Resumption resumption) {
+    progress = new PartitionProgress("model", log.open(), resumption, _ -> {});
+    queue.clear();
+    filter = null;
+  }
+}

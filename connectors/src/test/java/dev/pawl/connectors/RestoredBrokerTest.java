@@ -1,0 +1,92 @@
+package dev.pawl.connectors;
+
+import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A broker that is restored from a snapshot gives lost offsets to new records in the same leader
+ * epoch, as a single broker of Kafka 3 does after a power loss.
+ */
+class RestoredBrokerTest extends ConnectorTestBase {
+  private static final String LOSS_MESSAGE = "without a new leader epoch";
+
+  @Test
+  void sourceAndSinkReportALossWhileTheyArePaused() throws Exception {
+    Route route = createStream("running");
+    TopicPartition inputs = createPartition("running");
+    TopicPartition outputs = createPartition("outputs");
+    kafkaProperties = "";
+    ChildJvm source = startNamedSource("running", "running", "--stream=" + route, 1);
+    ChildJvm sink = startConnector("sink", "outputs", "outputs", "--stream=" + route);
+    copyRound(inputs, 1);
+    kafka.createSnapshot();
+    copyRound(inputs, 2);
+    int lostEpoch = fetchEpoch(outputs);
+    for (ChildJvm connector : List.of(source, sink)) {
+      connector.sendSignal("STOP");
+    }
+    kafka.restoreSnapshot("running", "outputs");
+    // Neither log's end shows the loss.
+    writeRounds(inputs, "", 3, 4);
+    writeRounds(outputs, "", 3, 4);
+    assertThat(fetchEpoch(outputs)).isEqualTo(lostEpoch);
+
+    sink.sendSignal("CONT");
+    checkFailure(sink, "Kafka has lost committed outputs");
+    source.sendSignal("CONT");
+    checkFailure(source, LOSS_MESSAGE);
+
+    checkFailure(startNamedSource("running", "running", "--stream=" + route, 1), LOSS_MESSAGE);
+    assertThat(readUncommittedOutputs(route)).isEmpty();
+    followRemedy(inputs, route);
+    waitForRounds(route, 3, 4);
+  }
+
+  @Test
+  void marksShowTheLossIfTheCheckpointsAreLostToo() throws Exception {
+    Route route = createStream("stopped");
+    TopicPartition partition = createPartition("stopped");
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.createSnapshot();
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.restoreSnapshot();
+    writeRounds(partition, "", 3, 4);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      checkFailure(startSource("stopped", "--stream=" + route), LOSS_MESSAGE);
+    }
+
+    followRemedy(partition, route);
+    waitForRounds(route, 1, 2, 3, 4);
+  }
+
+  private void copyRound(TopicPartition inputs, int round) throws IOException {
+    writeRounds(inputs, "", round, round);
+    waitForCommitAtEnd(inputs.topic(), inputs);
+    waitUntil(
+        "the sink has committed round " + round,
+        () -> readUncommittedOutputs(new Route(inputs.topic(), "events")).isEmpty());
+  }
+
+  private void followRemedy(TopicPartition partition, Route route) throws IOException {
+    String name = partition.topic();
+    kafka.commitOffset(name, partition, new OffsetAndMetadata(KEY_COUNT));
+    client
+        .getAdmin()
+        .deleteSource(route.tenant(), route.stream(), "kafka/%s/%s/0".formatted(name, name));
+    startSource(name, "--stream=" + route);
+  }
+
+  private static int fetchEpoch(TopicPartition partition) {
+    return LogPosition.getEpoch(
+        new PartitionLog(kafka.getClients(), partition).tryFetchHighWatermark().orElseThrow());
+  }
+}

@@ -1,0 +1,197 @@
+package dev.pawl.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.connectors.ModelMember.Group;
+import dev.pawl.connectors.ModelMember.Stream;
+import dev.pawl.protocol.PawlException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Runs a source on a {@link ModelLog} that loses records. Until the first error, each record that
+ * Kafka kept until the source could read it is applied once, or is a dead letter. No mix both
+ * reuses offsets within an epoch and removes records, since that can leave no evidence.
+ */
+class SourcePositionsTest {
+  enum Fault {
+    CRASH,
+    ELECTION,
+    UNCLEAN_ELECTION,
+    REUSED_OFFSETS,
+    RETENTION,
+    COMPACTION,
+    PAWL_LOSS
+  }
+
+  enum Mix {
+    /** No error is allowed. */
+    HARMLESS(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.PAWL_LOSS)),
+    /** No error is allowed, since compaction may drop unread records. */
+    COMPACTED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.COMPACTION)),
+    TRUNCATED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.RETENTION)),
+    REUSED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.REUSED_OFFSETS)),
+    RESTORED(EnumSet.of(Fault.CRASH, Fault.COMPACTION, Fault.RETENTION, Fault.PAWL_LOSS));
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<Fault> faults;
+
+    Mix(Set<Fault> faults) {
+      this.faults = List.copyOf(faults);
+    }
+  }
+
+  private static final class Model {
+    final Mix mix;
+    final Random random;
+    final ModelLog log = new ModelLog();
+    final Group group = new Group();
+    final Stream stream = new Stream(false);
+    final Set<Integer> expectedIds = new HashSet<>();
+    final Set<Integer> deadLetterIds = new HashSet<>();
+    final List<Fault> faults = new ArrayList<>();
+
+    long highestEndOffset;
+
+    /** Null while no source runs. */
+    ModelMember member;
+
+    Model(Mix mix, int seed) {
+      this.mix = mix;
+      random = new Random(seed);
+    }
+
+    void append(int count) {
+      long offset = log.endOffset;
+      log.append(count);
+      log.recordsByOffset
+          .tailMap(offset)
+          .values()
+          .forEach(it -> expectedIds.add(ModelLog.getId(it)));
+    }
+
+    void runSource() {
+      if (member == null) {
+        member = new ModelMember(log, group);
+      }
+      try {
+        member.read(random.nextInt(1, 30));
+        member.getProgress().checkLeaderEpoch(log.getEpoch());
+        member.getProgress().checkHistory(stream.historyId);
+        member.deliver(stream, random.nextInt(30), deadLetterIds::add);
+        if (random.nextBoolean()) {
+          member.tryCommit(/* isClosing= */ false);
+        }
+      } catch (RestartRequiredException _) {
+        member.restart(stream);
+      }
+    }
+
+    void injectFault(Fault fault) {
+      faults.add(fault);
+      long offset = random.nextLong(log.startOffset, log.endOffset + 1);
+      switch (fault) {
+        case CRASH -> member = null;
+        case ELECTION -> log.electLeader();
+        case UNCLEAN_ELECTION -> {
+          truncate(offset);
+          log.electLeader();
+          append(random.nextInt(30));
+          if (member == null && mix.faults.contains(Fault.RETENTION) && random.nextBoolean()) {
+            log.deleteBefore(Math.clamp(group.offset.offset(), log.startOffset, log.endOffset));
+          }
+        }
+        case REUSED_OFFSETS -> {
+          truncate(Math.max(offset, log.getEpochStartOffset()));
+          append(random.nextInt(30));
+        }
+        case RETENTION -> {
+          if (member == null) {
+            log.deleteBefore(offset);
+          }
+        }
+        case COMPACTION -> compact(offset);
+        case PAWL_LOSS -> {
+          var lost = stream.appliedByPosition.tailMap(log.open().fetchPosition(offset));
+          lost.values().forEach(it -> stream.appliedIds.removeIf(id -> id == it.id()));
+          lost.clear();
+          stream.historyId++;
+        }
+      }
+      if (member != null) {
+        member.getProgress().onReconnection();
+      }
+    }
+
+    /** Compaction may remove a record that no checkpoint has passed, as if it was never read. */
+    void compact(long offset) {
+      var record = log.recordsByOffset.remove(offset);
+      if (record != null
+          && LogPosition.of(record) >= Checkpoint.parse(group.offset).delivery().settledEnd()) {
+        expectedIds.remove(ModelLog.getId(record));
+      }
+    }
+
+    void truncate(long offset) {
+      highestEndOffset = Math.max(highestEndOffset, log.endOffset);
+      log.recordsByOffset
+          .tailMap(offset)
+          .values()
+          .forEach(it -> expectedIds.remove(ModelLog.getId(it)));
+      log.truncate(offset);
+    }
+
+    /** Returns false if the source has stopped with an error. */
+    boolean run() {
+      log.isCompacted = mix.faults.contains(Fault.COMPACTION);
+      try {
+        for (int step = 0; step < 60; step++) {
+          switch (random.nextInt(8)) {
+            case 0, 1 -> append(random.nextInt(10));
+            case 2 -> injectFault(mix.faults.get(random.nextInt(mix.faults.size())));
+            case 3 -> log.appendMarker();
+            default -> runSource();
+          }
+        }
+        // The source compares the log when it gets its next record.
+        append(1 + Math.toIntExact(Math.max(0, highestEndOffset - log.endOffset)));
+        while (member == null
+            || LogPosition.of(group.offset) < LogPosition.of(log.getEpoch(), log.endOffset)
+            || Checkpoint.parse(group.offset).historyId() != stream.historyId) {
+          runSource();
+        }
+        return true;
+      } catch (PawlException _) {
+        return false;
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachRecordIsAppliedOnceOrReported(Mix mix) {
+    int completedCount = 0;
+    for (int seed = 0; seed < Integer.getInteger("seeds", 2000); seed++) {
+      Model model = new Model(mix, seed);
+
+      boolean isComplete = model.run();
+
+      String description = "seed %d with %s".formatted(seed, model.faults);
+      assertThat(model.stream.appliedIds).as(description).doesNotHaveDuplicates();
+      if (isComplete) {
+        completedCount++;
+        model.stream.appliedIds.forEach(model.expectedIds::remove);
+        assertThat(model.deadLetterIds).as(description).containsAll(model.expectedIds);
+      } else {
+        assertThat(mix).as(description).isNotIn(Mix.HARMLESS, Mix.COMPACTED);
+      }
+    }
+    assertThat(completedCount).isGreaterThan(200);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.pawl.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.connectors.ModelMember.Group;
+import dev.pawl.connectors.ModelMember.Stream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Recreates a stream while earlier owners of its Kafka partition go on at any later time. */
+class StreamStartsTest {
+  private static final class Model {
+    final ModelLog log = new ModelLog();
+    final Group group = new Group();
+    final List<ModelMember> members = new ArrayList<>(List.of(new ModelMember(log, group)));
+    final List<Stream> streams = new ArrayList<>(List.of(new Stream(false)));
+    final Set<Integer> deadLetterIds = new HashSet<>();
+
+    void runStep(Random random, boolean hasPausedOwners) {
+      ModelMember member = members.get(random.nextInt(members.size()));
+      switch (random.nextInt(10)) {
+        case 0, 1 -> log.append(random.nextInt(10));
+        case 2, 3 -> member.read(random.nextInt(1, 20));
+        case 4, 5 -> member.deliver(streams.getLast(), random.nextInt(20), deadLetterIds::add);
+        case 6 -> member.tryCommit(/* isClosing= */ false);
+        case 7 -> {
+          streams.getLast().isRemoved = true;
+          streams.add(new Stream(true));
+        }
+        case 8 -> {
+          if (random.nextBoolean()) {
+            log.electLeader();
+          } else {
+            // An operator resets the offset, or Pawl's history changes.
+            group.owner.tryCommit(/* isClosing= */ true);
+            group.offset = Checkpoint.parse(group.offset).rewindTo(0, log.open()).toKafkaOffset();
+            members.remove(group.owner);
+            members.add(new ModelMember(log, group));
+          }
+        }
+        default -> {
+          if (!hasPausedOwners || random.nextBoolean()) {
+            group.owner.tryCommit(/* isClosing= */ true);
+            members.remove(group.owner);
+          }
+          members.add(new ModelMember(log, group));
+        }
+      }
+    }
+
+    /** Returns the ids that all streams have applied. */
+    List<Integer> runSeed(int seed, boolean hasPausedOwners) {
+      Random random = new Random(seed);
+      for (int step = 0; step < 100; step++) {
+        runStep(random, hasPausedOwners);
+      }
+      for (int step = 0; step < 4; step++) {
+        group.owner.read(Integer.MAX_VALUE);
+        group.owner.tryCommit(/* isClosing= */ false);
+        group.owner.deliver(streams.getLast(), Integer.MAX_VALUE, deadLetterIds::add);
+      }
+      return streams.stream().flatMap(stream -> stream.appliedIds.stream()).toList();
+    }
+
+    List<Integer> listIds() {
+      return log.recordsByOffset.values().stream().map(ModelLog::getId).toList();
+    }
+  }
+
+  @Test
+  void noRecordReachesTwoStreamsOrIsDropped() {
+    for (int seed = 0; seed < 3000; seed++) {
+      Model model = new Model();
+
+      List<Integer> appliedIds = model.runSeed(seed, /* hasPausedOwners= */ true);
+
+      assertThat(appliedIds).as("seed %d", seed).doesNotHaveDuplicates();
+      model.deadLetterIds.addAll(appliedIds);
+      assertThat(model.deadLetterIds).as("seed %d", seed).isEqualTo(Set.copyOf(model.listIds()));
+    }
+  }
+
+  @Test
+  void everyRecordReachesOneStreamIfOwnersStopCleanly() {
+    for (int seed = 0; seed < 1000; seed++) {
+      Model model = new Model();
+
+      List<Integer> appliedIds = model.runSeed(seed, /* hasPausedOwners= */ false);
+
+      assertThat(appliedIds).as("seed %d", seed).isEqualTo(model.listIds());
+      assertThat(model.deadLetterIds).as("seed %d", seed).isEmpty();
+    }
+  }
+}
