@@ -16,3 +16,5 @@ refuse to start after ordinary maintenance, also where unclean elections are off
 reports `CURSOR_EXPIRED`.
 
 `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint`, an expected failure, shows the second case on real brokers.
+
+Fixed in 0.3.0: see [kafka-positions-by-content](kafka-positions-by-content.md).

@@ -12,3 +12,5 @@
   Only a record's content could tell. No fix for that was tried: it needs the content in the mark's checksum, which build b222fc28 takes for another topic.
 - **Tests:** `ReusedOffsetTest.markBeyondTheEndOfTheCurrentEpochIsReported`, `checkpointBeyondTheEndOfTheCurrentEpochIsReported` and `routedStreamStillWaitsAfterTheLogHasPassedItsMark`.
   `recordsAtReusedOffsetsOfOneEpochAreAppliedOrReported` shows the open case, and is expected to fail.
+
+Fixed in 0.3.0: see [kafka-positions-by-content](kafka-positions-by-content.md).

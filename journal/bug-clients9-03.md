@@ -8,3 +8,5 @@
 - **State:** Partly fixed. If Kafka loses that transaction and the outputs too, both topics are empty and the subscription is committed. A new name that follows another sink, as after a change of the shards, finds exactly that and must go on. So no sink can tell them apart unless Pawl stores the names of sinks. If some outputs remain, only a read of the whole topic at every first start would find them.
 - **Limits:** A Pawl partition that does not answer within 5 s gets its position with the first cursor after its answer.
 - **Tests:** `SinkRecoveryTest.lossOfEveryCursorSinceTheFirstStartIsReported`, and `SinkRecoveryTest.lossOfTheFirstTransactionIsReported`, which is expected to fail.
+
+Fixed in 0.3.0: see [kafka-bindings-in-pawl](kafka-bindings-in-pawl.md).

@@ -8,3 +8,5 @@
 - **Limits:** Kafka does not fence the writes to `pawl-offsets-NAME`. A process that is paused right after a commit still runs for up to 1 s, or for one step if the pause exceeded `session.timeout.ms` ([kafka9/01](bug-kafka9-01.md)).
   `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` is expected to fail.
 - **Test:** `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`.
+
+Fixed in 0.3.0: see [kafka-bindings-in-pawl](kafka-bindings-in-pawl.md).

@@ -7,3 +7,5 @@
 - **Cost:** After a crash or an upgrade, the range can include unread records. Compaction under an earlier `cleanup.policy` goes unnoticed:
   `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` is expected to fail.
 - **Test:** `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`.
+
+Fixed in 0.3.0: see [kafka-positions-by-content](kafka-positions-by-content.md).

@@ -7,3 +7,5 @@
 - **Cost:** Up to 4,096 more keys for each upgraded partition in `pawl-offsets-NAME`, and in the source's memory.
 - **Still open:** Further idle streams. Without the limit, each assignment would read a key for every pair of a stream and a Kafka partition. Binding only the streams that have marks needs a request to every Pawl partition for each of them, and was not tried.
 - **Tests:** `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, and `StreamBindingsTest.idleStreamIsBoundAfterAnUpgradeWithAnyNumberOfNames`, which is expected to fail.
+
+Fixed in 0.3.0: see [kafka-bindings-in-pawl](kafka-bindings-in-pawl.md).

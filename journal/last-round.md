@@ -53,15 +53,15 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [C9](bug-C9.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `NamedSourceTest.openSucceedsOnlyOnceItHasFencedTheEarlierProducerInEveryPartition` |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
 | [clients5/03](bug-clients5-03.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
-| [clients5/05](bug-clients5-05.md) | tried and failed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` (fails) |
+| [clients5/05](bug-clients5-05.md) | fixed | `RecreatedStreamTest.appliedRecordIsNoDeadLetterWhileItsTenantWaitsForItsRestore` |
 | [clients5/09](memory-accounts.md#replays) | fixed | `ResponseMemoryTest.tenantReadsAListWhileItsReplayRuns` |
 | [clients8/03](bug-clients8-03.md) | tried and failed | `VehicleDistanceTest.backlogAfterAShortStepIsInserted` (fails) |
 | [clients8/04](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [clients9/02](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
-| [clients9/03](bug-clients9-03.md) | partly fixed | `SinkRecoveryTest.lossOfEveryCursorSinceTheFirstStartIsReported`, `SinkRecoveryTest.lossOfTheFirstTransactionIsReported` (fails) |
+| [clients9/03](bug-clients9-03.md) | fixed | `SinkRecoveryTest.lossOfEveryCursorSinceTheFirstStartIsReported`, `SinkRecoveryTest.lossOfTheFirstTransactionIsReported` |
 | [clients10/01](bug-clients10-01.md) | tried and failed | `VehicleDistanceTest.backlogThatStartsWithAPauseIsInserted` (fails) |
 | [clients10/02](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
-| [clients10/03](bug-clients10-03.md) | partly fixed | `ReusedOffsetTest.markBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.checkpointBeyondTheEndOfTheCurrentEpochIsReported`, `ReusedOffsetTest.routedStreamStillWaitsAfterTheLogHasPassedItsMark`, `ReusedOffsetTest.recordsAtReusedOffsetsOfOneEpochAreAppliedOrReported` (fails) |
+| [clients10/03](bug-clients10-03.md) | fixed | `SourcePositionsTest`, `RestoredBrokerTest`, `ReusedOffsetTest` |
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` |
 | [core2/11](bug-core2-11.md) (D7) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure`, `SequenceReuseTest` |
@@ -85,14 +85,14 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine9/04](suspension-slots.md) | fixed | `SuspensionTest.mediumCallbackWaitsForOneLongCallbackAndNotForAll` |
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
 | [engine/14](bug-engine-14.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.missedUpgradeIsOneStepOfTheCurrentBinaryAndConfiguration`, `VersionPropertyTest` |
-| [expelled-member](bug-expelled-member.md) | partly fixed | `ExpelledMemberTest.memberDeliversNothingFromAFailedCommitUntilOneSucceeds`, `StreamBindingsTest.pausedOwnerBindsNoStreamAtItsOutdatedProgress` (fails) |
+| [expelled-member](bug-expelled-member.md) | fixed | `StreamStartsTest`, `ExpelledMemberTest` |
 | [fatigue-edge](bug-fatigue-edge.md) | partly fixed | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt`, `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakDoNotEndIt` (fails) |
 | [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history11/01](bug-history11-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` |
 | [history11/02](bug-history11-02.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `CompleteHistoryTest.replacedDiskThatItsLeaderNeedsToCommitGetsEveryInput` |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
-| [J8](bug-J8.md) | no fix possible | `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` (fails) |
+| [J8](bug-J8.md) | fixed | `SourcePositionsTest`, `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` |
 | [J15](suspected-engine-bugs.md) | not reproduced | None |
 | [J16](suspected-engine-bugs.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.readAfterARollbackRepeatsNoConversion`, `VersionPropertyTest` |
 | [J20](suspected-replication-bugs.md) | not reproduced | None |
@@ -102,8 +102,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [J29](third-script-engine.md) | fixed | `GuestRandomnessTest.firstValueOfACallbackDoesNotRevealItsSecond` |
 | [J30](suspected-replication-bugs.md) | not reproduced | None |
 | [kafka4/02](bug-kafka4-02.md) (backlog-distance) | tried and failed | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` (fails) |
-| [kafka6/01](bug-kafka6-01.md) | partly fixed | `SourceRecoveryTest.restoreIsReportedForACompactedTopicWhoseOffsetIsAtItsStart`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` (fails) |
-| [kafka9/03](bug-kafka9-03.md) | partly fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `StreamBindingsTest.idleStreamIsBoundAfterAnUpgradeWithAnyNumberOfNames` (fails) |
+| [kafka6/01](bug-kafka6-01.md) | fixed | `SourcePositionsTest`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` |
+| [kafka9/03](bug-kafka9-03.md) | fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `ConnectorCommandsTest.everyStreamIsANamesakeOnceANameIsEvicted` |
 | [known/01](bug-known-01.md) | no bug: outside the failure model | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWithNoWitnessContinueAsAfterAPowerLoss` |
 | [known/08](bug-known-08.md) | [fixed in 0.3.0](accepted-time.md) | `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace`, `ClockJumpTest` |
 | [known/09](bug-known-09.md) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer`, `ReusedSequencesTest` |
@@ -295,14 +295,14 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [J34](bug-J34.md) | fixed | `InstanceCheckerTest.letsAnUnansweredResetKeepAnEmptyInstanceOnlyOnce`, `ArchitectureTest`, `VersionRetentionTest` |
 | [kafka4/01](bug-kafka4-01.md) | fixed | `DetectorExamplesTest.lateReportKeepsAShortDriveBetweenTwoStops` |
 | [kafka6/02](bug-kafka6-02.md) | fixed | `SourceRecoveryTest.sourceThatHasDeliveredNothingReportsNoLoss` |
-| [kafka6/03](bug-kafka6-03.md) | fixed | `UnseenStreamTest.bindingInAnotherFormatIsAClearError` |
-| [kafka6/04](bug-kafka6-04.md) | fixed | `UnseenStreamTest.restoredStreamGetsTheRecordsThatASourceWithoutBindingsSentToIt` |
-| [kafka6/05](bug-kafka6-05.md) | fixed | `UnseenStreamTest.restoredStreamGetsNoRecordOfAPredecessorThatWasRestoredLater` |
-| [kafka6/06](bug-kafka6-06.md) | fixed | `UnseenStreamTest.recordThatASourceWithoutBindingsAppliedHasAnUnknownOutcome` |
+| [kafka6/03](bug-kafka6-03.md) | fixed | None: no release wrote that format, and the bindings are now in the catalog |
+| [kafka6/04](bug-kafka6-04.md) | fixed | `UnseenStreamTest.restoredNamesakeWithoutAStartSkipsNothing` |
+| [kafka6/05](bug-kafka6-05.md) | fixed | `UnseenStreamTest.restoredNamesakeWithoutAStartSkipsNothing` |
+| [kafka6/06](bug-kafka6-06.md) | fixed | `RecreatedStreamTest.appliedRecordThatANarrowerTokenReadsAgainHasAnUnknownOutcome` |
 | [kafka6/07](bug-kafka6-07.md) | fixed | `UnseenStreamTest.resetAppliesTheRecordsThatWereBeyondTheReachOfTheToken` |
 | [kafka6/08](bug-kafka6-08.md) | fixed | `CompactedTopicTest.producerLeavesADeposedLeaderBeforeKafkasRequestTimeout` |
-| [kafka6/09](bug-kafka6-09.md) | fixed | `UnseenStreamTest.restoredStreamGetsTheDeadLettersFromAfterItsRemoval` |
-| [kafka9/01](bug-kafka9-01.md) | fixed | `LongRebalanceTest.memberDeliversNothingOnceARebalanceOutlastsItsSession` |
+| [kafka6/09](bug-kafka6-09.md) | fixed | `UnseenStreamTest.restoredNamesakeWithoutAStartSkipsNothing` |
+| [kafka9/01](bug-kafka9-01.md) | fixed | `StreamStartsTest`, `ExpelledMemberTest` |
 | [kafka9/02](bug-kafka9-02.md) | fixed | `UnseenStreamTest.restoredStreamGetsTheFirstDeadLettersOfANewSource` |
 | [known/02](bug-known-02.md) | fixed | `CommandTargetTest.removalOfAStreamDiscardsItsForwardedMessagesOnlyIfConfirmed` |
 | [known/03](bug-known-03.md) | fixed | `TimeTest.restoreIsAnOutageOfItsStreams` |
