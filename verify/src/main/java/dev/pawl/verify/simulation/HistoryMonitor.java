@@ -16,8 +16,6 @@ import java.util.TreeMap;
  * replica's disk, and whenever a move deletes a replica.
  */
 final class HistoryMonitor {
-  private static final int REQUIRED_COPY_COUNT = 2;
-
   private record ReplicaId(int nodeId, int groupId) {}
 
   private final Cluster cluster;
@@ -34,6 +32,7 @@ final class HistoryMonitor {
   /** Up to these, two disks have lost data since the entry was written. */
   private final Map<Integer, Long> losableIndexes = new HashMap<>();
 
+  private int requiredCopyCount = Scenario.REPLICA_COUNT;
   private boolean hasBudgetEnded;
   private boolean hasAcceptedLoss;
 
@@ -59,6 +58,11 @@ final class HistoryMonitor {
   /** A node has dropped history for its age or size, so a copy may end early from now on. */
   void onHistoryExpired() {
     hasBudgetEnded = true;
+  }
+
+  /** The replicas of a node that is being removed need only two successors, if it is dead. */
+  void onNodeRemoved() {
+    requiredCopyCount = 2;
   }
 
   void checkReplica(int nodeId, ReplicaStatus status, GroupLog log) {
@@ -99,7 +103,7 @@ final class HistoryMonitor {
             .sorted()
             .toList();
     Invariant.INPUTS_ON_TWO_DISKS.require(
-        !wasHolder || holderIds.size() >= REQUIRED_COPY_COUNT || hasAcceptedLoss,
+        !wasHolder || holderIds.size() >= requiredCopyCount || hasAcceptedLoss,
         "node %d deleted its replica of group %d when only nodes %s had copied the history",
         nodeId,
         groupId,

@@ -164,6 +164,7 @@ final class Machine implements Scheduler {
     if (process == null) {
       return;
     }
+    cluster.inspectReplicas(); // It may have reported what the last inspection did not see.
     process.stop();
     process = null;
     if (losesPower) {

@@ -227,6 +227,9 @@ final class Operator {
     }
     CatalogRequest<Done> request = requests.getFirst();
     environment.addTrace("send " + request);
+    if (request instanceof RemoveNodes) {
+      cluster.getHistoryMonitor().onNodeRemoved();
+    }
     client.callUntilDecided(
         Frames.CATALOG_GROUP,
         request,
