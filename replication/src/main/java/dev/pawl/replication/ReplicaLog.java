@@ -350,7 +350,14 @@ final class ReplicaLog {
 
   private void saveMembershipEntry(LogEntry entry) {
     // Entries that are not in the log stay listed: the truncation may not survive a crash.
-    long committedIndex = findMembershipEntry(commitIndex).position().index();
+    // So does the last committed one, since a crash may also undo the flush that covers it.
+    long committedIndex =
+        hardState.membershipEntries().stream()
+            .map(MembershipEntry::position)
+            .filter(listed -> listed.index() <= commitIndex && contains(listed))
+            .mapToLong(LogPosition::index)
+            .max()
+            .orElse(wal.getBaseIndex());
     List<MembershipEntry> entries = new ArrayList<>(hardState.membershipEntries());
     entries.removeIf(listed -> listed.position().index() < committedIndex);
     LogPosition position = new LogPosition(entry.term(), entry.index());
@@ -362,7 +369,7 @@ final class ReplicaLog {
   }
 
   private void findLatestMembership() {
-    latestMembership = findMembershipEntry(Long.MAX_VALUE);
+    latestMembership = findMembershipEntry();
     if (latestMembership.position().index() == 0) {
       Membership initial =
           new Membership(
@@ -371,11 +378,11 @@ final class ReplicaLog {
     }
   }
 
-  private MembershipEntry findMembershipEntry(long maxIndex) {
+  private MembershipEntry findMembershipEntry() {
     MembershipEntry latest = new MembershipEntry(storedCut.position(), storedCut.membership());
     for (MembershipEntry entry : hardState.membershipEntries()) {
       long index = entry.position().index();
-      if (index > latest.position().index() && index <= maxIndex && contains(entry.position())) {
+      if (index > latest.position().index() && contains(entry.position())) {
         latest = entry;
       }
     }

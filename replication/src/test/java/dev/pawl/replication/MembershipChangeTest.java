@@ -11,6 +11,42 @@ import org.junit.jupiter.api.Test;
 class MembershipChangeTest {
   private final TestCluster cluster = TestCluster.startGroup(6, 3);
 
+  /** The power loss undoes the flush that followed the promotion. */
+  @Test
+  void overwrittenMembershipGivesWayToTheLastCommittedOneAfterAPowerLoss() {
+    TestCluster placed = TestCluster.startPlacedGroup(3, 3);
+    TestNode first = placed.getNode(1);
+    placed.getNode(3).kill();
+    placed.waitUntil(
+        "node 3 is demoted", () -> first.getStatus(GROUP).membership().voters().size() == 2);
+    placed.runFor(6_000);
+    placed.getNode(3).start();
+    placed.waitUntil("node 3 is promoted", () -> isSettled(first.getStatus(GROUP)));
+    placed.commitCommands(1);
+    first.execute(first.getMachine(GROUP)::requestFlush);
+    placed.runFor(20);
+    placed.network.isolate(first);
+    first.getHost().setTargetMembership(GROUP, List.of(1, 3, 2), List.of(), 1);
+    placed.runFor(20);
+    long lostIndex = first.getStatus(GROUP).lastIndex();
+    first.powerOff();
+    placed.waitForLeader();
+
+    placed.network.heal();
+    first.start();
+    placed.waitUntil(
+        "the entry is replaced", () -> first.getStatus(GROUP).commitIndex() >= lostIndex);
+
+    assertThat(first.getStatus(GROUP).membership().voters()).containsExactly(1, 2, 3);
+  }
+
+  private static boolean isSettled(ReplicaStatus status) {
+    Membership membership = status.membership();
+    return membership.voters().size() == 3
+        && !membership.isJoint()
+        && status.isMembershipCommitted();
+  }
+
   @Test
   void groupMovesToDisjointVotersUnderLoad() {
     cluster.startLoad(2);
