@@ -125,6 +125,8 @@ final class Applier implements Replica {
         && elected != null
         && elected.isEstablished()
         && !elected.isSuspended()
+        // The first proposal would leave the target of a handover with too old a log to win.
+        && !elected.getHandover().isInProgress()
         && log.getCommitIndex() == log.getLastIndex()
         && appliedIndex == log.getLastIndex()) {
       leader = elected;

@@ -1,5 +1,9 @@
 package dev.pawl.replication;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.List;
+import dev.pawl.replication.Message.TakeoverBound;
 import dev.pawl.replication.QuorumRules.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,17 +20,21 @@ import java.util.function.IntPredicate;
  * voted, that they are still in the same boot.
  */
 final class Ballot {
-  private record Vote(long bootId, VoterState state) {}
+  private record Vote(long bootId, VoterState state, @Nullable TakeoverBound bound) {}
 
   private final int candidateId;
+  private final ReplicaLog log;
   private final QuorumRules rules;
   private final Electorate electorate;
   private final Map<Integer, Vote> votesByNodeId = new HashMap<>();
   private final Set<Integer> askedToConfirmIds = new HashSet<>();
   private final Set<Integer> confirmedIds = new HashSet<>();
+  private final Set<Integer> answeredIds = new HashSet<>();
+  private boolean hasCatalogVote;
 
   Ballot(Group group) {
     candidateId = group.host.nodeId;
+    log = group.log;
     rules = group.quorumRules;
     electorate = rules.getCampaignElectorate();
   }
@@ -35,8 +43,40 @@ final class Ballot {
     return electorate;
   }
 
-  void addVote(int nodeId, long bootId, VoterState state) {
-    votesByNodeId.putIfAbsent(nodeId, new Vote(bootId, state));
+  void addVote(int nodeId, long bootId, VoterState state, @Nullable TakeoverBound bound) {
+    votesByNodeId.putIfAbsent(nodeId, new Vote(bootId, state, bound));
+  }
+
+  /** With it, the candidate's own vote wins a {@link Takeover}. */
+  void addCatalogVote() {
+    hasCatalogVote = true;
+  }
+
+  boolean hasCatalogVote() {
+    return hasCatalogVote;
+  }
+
+  /** Notes that {@code nodeId} has granted or refused its vote. */
+  void addAnswer(int nodeId) {
+    answeredIds.add(nodeId);
+  }
+
+  /** Returns the silent replicas that may have the entries of a takeover. */
+  List<Integer> getAwaitedNodeIds() {
+    List<Integer> missingIds =
+        getTakeoverReplicaIds().stream().filter(id -> !votesByNodeId.containsKey(id)).toList();
+    return missingIds.stream().anyMatch(answeredIds::contains) ? List.of() : missingIds;
+  }
+
+  /** Returns the flagged ones of those replicas, if too few of the others have voted. */
+  List<Integer> getBlockingFlaggedIds() {
+    List<Integer> replicaIds = getTakeoverReplicaIds();
+    Map<Integer, VoterState> states = getStates(_ -> true);
+    if (QuorumRules.coversTakeover(replicaIds, states, _ -> false)
+        || replicaIds.stream().anyMatch(id -> answeredIds.contains(id) && !states.containsKey(id))) {
+      return List.of();
+    }
+    return replicaIds.stream().filter(QuorumRules.matchState(states, VoterState::hasLostData)::test).toList();
   }
 
   void removeVote(int nodeId) {
@@ -62,6 +102,9 @@ final class Ballot {
   }
 
   boolean isWon() {
+    if (hasCatalogVote) {
+      return votesByNodeId.containsKey(candidateId);
+    }
     return isQuorum(nodeId -> nodeId == candidateId || confirmedIds.contains(nodeId))
         || votesByNodeId.keySet().stream()
             .anyMatch(otherId -> isQuorum(nodeId -> nodeId == candidateId || nodeId == otherId));
@@ -77,6 +120,20 @@ final class Ballot {
   }
 
   private Verdict judgeVotes(IntPredicate isCounted) {
+    return rules.judgeElection(electorate, getStates(isCounted), getTakeoverReplicaIds());
+  }
+
+  /** Returns the replicas of each takeover that the voters know of, and that this log precedes. */
+  private List<Integer> getTakeoverReplicaIds() {
+    return votesByNodeId.values().stream()
+        .flatMap(vote -> Stream.ofNullable(vote.bound()))
+        .filter(bound -> log.getLastPosition().term() < bound.term())
+        .flatMap(bound -> bound.replicaIds().stream())
+        .distinct()
+        .toList();
+  }
+
+  private Map<Integer, VoterState> getStates(IntPredicate isCounted) {
     Map<Integer, VoterState> states = new HashMap<>();
     votesByNodeId.forEach(
         (nodeId, vote) -> {
@@ -84,6 +141,6 @@ final class Ballot {
             states.put(nodeId, vote.state());
           }
         });
-    return rules.judgeElection(electorate, states);
+    return states;
   }
 }

@@ -8,6 +8,9 @@ import java.util.Set;
  * demoted an absent one survives the restart of another. See journal/demotion.md.
  */
 final class DemotionRules {
+  private static final int DELAY_IN_ELECTION_TIMEOUTS = 2;
+  private static final int DEFERRED_DELAY_IN_ELECTION_TIMEOUTS = 30;
+
   private final Group group;
   private Set<Integer> settledVoterIds = Set.of();
 
@@ -31,6 +34,35 @@ final class DemotionRules {
     int voterCount = membership.voters().size();
     int minVoterCount = voterCount >= 4 ? 4 : 2;
     return group.host.isDemotionEnabled ? Math.max(0, voterCount - minVoterCount) : 0;
+  }
+
+  boolean isDeferred(int nodeId) {
+    return group.host.lateDemotionIds.contains(nodeId);
+  }
+
+  boolean isSilent(Leader leader, int nodeId) {
+    return hasBeenSilent(leader, nodeId, DELAY_IN_ELECTION_TIMEOUTS);
+  }
+
+  /**
+   * Returns whether a voter has been silent for long enough. While demotion is deferred, only a
+   * poll that is about to follow shortens that: a new voter's, or a stopping one's after a reboot.
+   */
+  boolean isDue(Leader leader, int voterId) {
+    Membership target = group.findTargetMembership();
+    boolean isUrgent =
+        !isDeferred(voterId)
+            || (target != null && !target.isVoter(voterId))
+            || group.log.getMembership().voters().stream()
+                .anyMatch(id -> group.host.peers.isStopping(id) && leader.isResponsive(id));
+    return hasBeenSilent(
+        leader, voterId, isUrgent ? DELAY_IN_ELECTION_TIMEOUTS : DEFERRED_DELAY_IN_ELECTION_TIMEOUTS);
+  }
+
+  private boolean hasBeenSilent(Leader leader, int nodeId, int electionTimeoutCount) {
+    Replicator replicator = leader.getReplicator(nodeId);
+    return replicator != null
+        && replicator.getSilenceNanos() >= electionTimeoutCount * group.host.electionTimeoutNanos;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.Message.TakeoverBound;
 import dev.pawl.replication.Message.VotePhase;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
@@ -69,6 +70,7 @@ final class Election {
   /** Restarts the election timeout in favor of {@code nodeId}, which leads or is about to. */
   void supportIncumbent(int nodeId) {
     cancelCampaign();
+    group.takeover.onAnswer(nodeId);
     incumbentId = nodeId;
     incumbentUntilNanos = host.getNowNanos() + host.electionTimeoutNanos / 2;
     deadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
@@ -118,6 +120,35 @@ final class Election {
     }
   }
 
+  /**
+   * The catalog has voted in the current term.
+   *
+   * @param isUsable whether that was for this boot, with the log that it has now
+   */
+  void onCatalogVote(boolean isUsable) {
+    if (votedForId != Replica.NO_NODE) {
+      return;
+    }
+    votedForId = host.nodeId;
+    if (isUsable && group.getLeaderId() == Replica.NO_NODE) {
+      expectedWinnerId = host.nodeId;
+      preVoteBallot = null;
+      deadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
+      ballot = new Ballot(group);
+      ballot.addCatalogVote();
+    }
+  }
+
+  /** See {@link Ballot#getAwaitedNodeIds}. */
+  List<Integer> getAwaitedNodeIds() {
+    return preVoteBallot == null ? List.of() : preVoteBallot.getAwaitedNodeIds();
+  }
+
+  /** See {@link Ballot#getBlockingFlaggedIds}. */
+  List<Integer> getBlockingFlaggedIds() {
+    return preVoteBallot == null ? List.of() : preVoteBallot.getBlockingFlaggedIds();
+  }
+
   void onVoteRequest(Envelope envelope, VoteRequest request) {
     boolean isCurrentTerm = envelope.term() >= group.getTerm();
     // The vote of a learner only says that its log is no newer, for which it needs no poll.
@@ -138,17 +169,19 @@ final class Election {
   }
 
   void onVoteResponse(Envelope envelope, VoteResponse response) {
+    group.takeover.onAnswer(envelope.senderId());
     Ballot current = response.phase() == VotePhase.PRE_VOTE ? preVoteBallot : ballot;
     if (current == null || response.requestTerm() != group.getTerm()) {
       return;
     }
     if (response.phase() == VotePhase.PRE_VOTE) {
       current.removeVote(envelope.senderId());
+      current.addAnswer(envelope.senderId());
     }
     if (response.isGranted() && response.phase() == VotePhase.CONFIRMATION) {
       current.addConfirmation(envelope.senderId(), envelope.senderBootId());
     } else if (response.isGranted()) {
-      current.addVote(envelope.senderId(), envelope.senderBootId(), response.state());
+      current.addVote(envelope.senderId(), envelope.senderBootId(), response.state(), response.bound());
     }
   }
 
@@ -165,9 +198,9 @@ final class Election {
       pendingGrant = null;
     }
     if (ballot != null && countVotes(ballot)) {
-      Electorate electorate = ballot.getElectorate();
+      Ballot won = ballot;
       supportIncumbent(host.nodeId);
-      group.becomeLeader(electorate);
+      group.becomeLeader(won);
       return;
     }
     if (host.getNowNanos() >= getCampaignTimeNanos()) {
@@ -249,6 +282,7 @@ final class Election {
         || !preVoteBallot.getElectorate().equals(group.quorumRules.getCampaignElectorate())) {
       preVoteBallot = new Ballot(group);
     }
+    group.takeover.onPreVoteStarted();
     preVoteBallot.removeVote(host.nodeId);
     addOwnVote(preVoteBallot);
     requestVotes(VotePhase.PRE_VOTE, preVoteBallot.getElectorate());
@@ -286,8 +320,12 @@ final class Election {
   }
 
   private void addOwnVote(Ballot current) {
-    current.addVote(
-        host.nodeId, group.bootId, group.recovery.getVoterState(group.log.getLastPosition()));
+    VoterState state = group.recovery.getVoterState(group.log.getLastPosition());
+    current.addVote(host.nodeId, group.bootId, state, findBound(state, current.getElectorate()));
+  }
+
+  private @Nullable TakeoverBound findBound(VoterState state, Electorate electorate) {
+    return state.isNormal() ? null : group.takeover.findBound(electorate);
   }
 
   private void requestVotes(VotePhase phase, Electorate electorate) {
@@ -301,7 +339,7 @@ final class Election {
 
   private void respond(Envelope envelope, VoteRequest request, boolean isGranted) {
     VoterState state = group.recovery.getVoterState(request.last());
-    group.reply(envelope, new VoteResponse(request.phase(), envelope.term(), isGranted, state));
+    group.reply(envelope, new VoteResponse(request.phase(), envelope.term(), isGranted, state, findBound(state, request.electorate())));
   }
 
   private void cancelCampaign() {

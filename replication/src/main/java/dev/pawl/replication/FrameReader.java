@@ -107,14 +107,15 @@ final class FrameReader {
       case FrameWriter.LINEAGE_REQUEST ->
           new Message.LineageRequest(readNonNegative(), fields.readLong(), fields.readBoolean());
       case FrameWriter.LINEAGE_RESPONSE ->
-          new Message.LineageResponse(readNonNegative(), fields.readLong());
+          new Message.LineageResponse(readNonNegative(), fields.readLong(), fields.readBoolean());
       case FrameWriter.LINEAGE_RESET ->
           new Message.LineageReset(fields.readCount(), fields.readLong(), fields.readBoolean());
       case FrameWriter.VOTE_REQUEST ->
           new VoteRequest(readPhase(), readPosition(), Electorate.readFrom(fields));
-      case FrameWriter.VOTE_RESPONSE ->
+      case FrameWriter.VOTE_RESPONSE, FrameWriter.BOUNDED_VOTE_RESPONSE ->
           new VoteResponse(
-              readPhase(), readNonNegative(), fields.readBoolean(), VoterState.readFrom(fields));
+              readPhase(), readNonNegative(), fields.readBoolean(), VoterState.readFrom(fields),
+              type == FrameWriter.VOTE_RESPONSE ? null : new Message.TakeoverBound(readNonNegative(), Membership.readNodeIds(fields)));
       case FrameWriter.APPEND -> readAppend(term);
       case FrameWriter.APPEND_ACCEPTED ->
           new AppendAccepted(

@@ -61,6 +61,7 @@ final class FrameWriter {
   static final int LINEAGE_REQUEST = 26;
   static final int LINEAGE_RESPONSE = 27;
   static final int LINEAGE_RESET = 28;
+  static final int BOUNDED_VOTE_RESPONSE = 29;
 
   /** In place of the time of an empty chunk of history. */
   static final long COMPLETE_HISTORY_MARK = 1;
@@ -144,7 +145,7 @@ final class FrameWriter {
           fields
               .writeByte(LINEAGE_RESPONSE)
               .writeVarint(response.round())
-              .writeLong(response.lineageId());
+              .writeLong(response.lineageId()).writeBoolean(response.isWarm());
       case Message.LineageReset reset -> {
         fields.writeByte(LINEAGE_RESET).writeVarint(reset.nodeId());
         fields.writeLong(reset.bootId()).writeBoolean(reset.isDone());
@@ -155,10 +156,15 @@ final class FrameWriter {
         request.electorate().writeTo(fields);
       }
       case VoteResponse response -> {
-        fields.writeByte(VOTE_RESPONSE).writeByte(Message.VotePhase.ALL.indexOf(response.phase()));
+        Message.TakeoverBound bound = response.bound();
+        fields.writeByte(bound == null ? VOTE_RESPONSE : BOUNDED_VOTE_RESPONSE);
+        fields.writeByte(Message.VotePhase.ALL.indexOf(response.phase()));
         fields.writeVarint(response.requestTerm());
         fields.writeBoolean(response.isGranted());
         response.state().writeTo(fields);
+        if (bound != null) {
+          Membership.writeNodeIds(fields.writeVarint(bound.term()), bound.replicaIds());
+        }
       }
       case Append append -> writeAppend(append);
       case AppendAccepted accepted -> {

@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import java.util.stream.Stream;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
@@ -48,6 +49,8 @@ final class Group {
   final Recovery recovery;
   final Election election;
   final LineageExchange lineages;
+  final Takeover takeover;
+  final PlannedStop plannedStop;
   private final SnapshotReceiver snapshotReceiver;
   private final FetchService fetchService = new FetchService(this);
   private HistoryCopy historyCopy;
@@ -80,6 +83,8 @@ final class Group {
     recovery = new Recovery(this);
     election = new Election(this, host);
     lineages = new LineageExchange(this);
+    takeover = new Takeover(this);
+    plannedStop = new PlannedStop(this);
     snapshotReceiver = new SnapshotReceiver(this);
     historyCopy = new HistoryCopy(this);
     recovery.applyDiskEvidence();
@@ -115,6 +120,11 @@ final class Group {
   /** Returns whether the state machine has been told that it leads. */
   boolean isServing() {
     return applier != null && applier.isLeading();
+  }
+
+  /** See {@link Applier#pollWarm}. */
+  boolean isWarm() {
+    return applier != null && applier.pollWarm();
   }
 
   /** Returns whether this replica follows a leader, and is not warm yet. */
@@ -270,6 +280,7 @@ final class Group {
     if (!isRunning) {
       return;
     }
+    takeover.process();
     recovery.process(getMatchIndex());
     if (!isRunning) {
       return; // It has begun a salvage.
@@ -319,11 +330,11 @@ final class Group {
     snapshotReceiver.onTermChanged();
   }
 
-  void becomeLeader(Electorate electorate) {
+  void becomeLeader(Ballot ballot) {
     leaderId = host.nodeId;
-    leader = new Leader(this, electorate);
+    leader = new Leader(this, ballot);
     host.handoverPacer.onElectionWon();
-    reportEvent(ReplicaEvent.ELECTION_WON, "leads");
+    reportEvent(ReplicaEvent.ELECTION_WON, ballot.hasCatalogVote() ? "leads with the catalog's vote" : "leads");
     recovery.onTarget(createRecoveryTarget());
     recovery.onCaughtUp();
   }
@@ -431,15 +442,15 @@ final class Group {
         !recovery.isNormal(),
         log.getHardState().hasLostData(),
         log.getMembership().awaitsPromotion(host.nodeId),
-        applier != null && applier.pollWarm(),
+        isWarm(),
         log.getMembership(),
         log.isMembershipCommitted(),
         applier == null ? log.getStoredCut().position().index() : applier.getAppliedIndex(),
         log.getCommitIndex(),
         log.getLastIndex(),
         leader == null ? List.of() : leader.getFollowerStatuses(),
-        recovery.getAwaitedNodeIds(),
-        recovery.getBlockingFlaggedIds(),
+        unite(recovery.getAwaitedNodeIds(), election.getAwaitedNodeIds()),
+        unite(recovery.getBlockingFlaggedIds(), election.getBlockingFlaggedIds()),
         leader != null && leader.isSuspended(),
         leader != null && leader.needsSecondVoter(),
         host.walSyncer.getPendingNanos() >= host.maxStallNanos,
@@ -456,6 +467,10 @@ final class Group {
     log.getCache().clear();
     isRunning = false;
     isClosed = true;
+  }
+
+  private static List<Integer> unite(List<Integer> nodeIds, List<Integer> otherIds) {
+    return Stream.concat(nodeIds.stream(), otherIds.stream()).distinct().toList();
   }
 
   /** Returns whether this replica has no work, and no timeout before the next heartbeat. */

@@ -1,5 +1,7 @@
 package dev.pawl.replication;
 
+import java.util.List;
+import java.util.function.IntFunction;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.Storage;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +51,12 @@ final class HostContext {
 
   /** False while the cluster may have a node that cannot load a salvaged store. */
   boolean isSalvageEnabled;
+
+  /** See {@link ReplicaHost#deferDemotions}. */
+  List<Integer> lateDemotionIds = List.of();
+
+  /** See {@link ReplicaHost#setArbiters}; null if the groups have no arbiter. */
+  @Nullable IntFunction<@Nullable Arbiter> arbiters;
 
   /** False while the cluster may have a node that does not understand a {@link Lineage}. */
   boolean isProvenRestartEnabled;

@@ -48,7 +48,7 @@ final class Leader {
   private long requestedIndex;
 
   /** Appends the term's first entry: the membership of a new group or of survivors, or a marker. */
-  Leader(Group group, Electorate electorate) {
+  Leader(Group group, Ballot ballot) {
     this.group = group;
     host = group.host;
     log = group.log;
@@ -62,7 +62,10 @@ final class Leader {
     membershipChange = new MembershipChange(group, this);
     updateReplicators(firstIndex);
     QuorumRules rules = group.quorumRules;
-    if (rules.isSubstitute(electorate)
+    Electorate electorate = ballot.getElectorate();
+    if (ballot.hasCatalogVote()) {
+      append(EntryTypes.MEMBERSHIP, group.takeover.createMembership().encode());
+    } else if (rules.isSubstitute(electorate)
         || (rules.isOverrideTerm() && rules.isMajorityGone(electorate))) {
       appendAt(firstIndex, EntryTypes.MEMBERSHIP, createSurvivorMembership(electorate).encode());
     } else if (firstIndex == 1) {

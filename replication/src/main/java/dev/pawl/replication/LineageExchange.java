@@ -101,7 +101,7 @@ final class LineageExchange {
     if (lineage == null) {
       return;
     }
-    group.reply(envelope, new LineageResponse(request.round(), lineage.id()));
+    group.reply(envelope, new LineageResponse(request.round(), lineage.id(), group.isWarm()));
     int peerId = envelope.senderId();
     long storedId = lineage.getPeerLineageId(peerId);
     if (storedId != Lineage.NO_ID && storedId != request.lineageId()) {
@@ -112,7 +112,15 @@ final class LineageExchange {
     }
   }
 
+  /** Asks {@code peerId} whether it is normal and warm. */
+  void probe(int peerId) {
+    ask(peerId, true);
+  }
+
   void onResponse(int peerId, LineageResponse response) {
+    if (response.isWarm()) {
+      group.plannedStop.onPeerReady(peerId);
+    }
     Lineage lineage = findNormalLineage();
     if (lineage != null && response.round() == log.getLineageRound() && isUnknown(peerId)) {
       log.saveLineage(lineage.withPeer(peerId, response.lineageId()));

@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -18,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class MembershipChange {
-  private static final int DEMOTION_DELAY_IN_ELECTION_TIMEOUTS = 2;
-
   private final Group group;
   private final HostContext host;
   private final Leader leader;
+  private @Nullable Membership unconfirmedStep;
+  private long confirmationRound;
 
   MembershipChange(Group group, Leader leader) {
     this.group = group;
@@ -55,6 +56,7 @@ final class MembershipChange {
 
   void process() {
     if (!group.log.isMembershipCommitted() || isFinished()) {
+      unconfirmedStep = null;
       return;
     }
     Membership current = group.log.getMembership();
@@ -62,38 +64,70 @@ final class MembershipChange {
       leader.getHandover().startToPreferred(_ -> true, "this node is no voter");
     } else if (current.isJoint()) {
       group.proposeMembership(current.leaveJointConsensus());
-    } else if (!tryPromote(current) && !tryDemote(current)) {
-      Membership next = findNextStep(current, group.findTargetMembership());
-      if (!next.equals(current)) {
+    } else {
+      Membership next =
+          findPromotion(current)
+              .or(() -> findDemotion(current))
+              .orElseGet(() -> findNextStep(current, group.findTargetMembership()));
+      if (next.equals(current)) {
+        unconfirmedStep = null;
+      } else if (!next.isJoint() || pollConfirmation(next)) {
+        reportStep(current, next);
         group.proposeMembership(next);
       }
     }
   }
 
-  private boolean tryPromote(Membership current) {
+  /**
+   * Returns whether a quorum of {@code joint} has answered since that step became due. A voter counts
+   * as responsive for an election timeout after its death, and a joint membership that needs it would
+   * stop the group permanently.
+   */
+  private boolean pollConfirmation(Membership joint) {
+    if (!joint.equals(unconfirmedStep)) {
+      unconfirmedStep = joint;
+      confirmationRound = leader.requestConfirmation();
+    }
+    boolean isConfirmed = joint.hasQuorum(id -> leader.hasConfirmed(id, confirmationRound));
+    if (isConfirmed) {
+      unconfirmedStep = null;
+    }
+    return isConfirmed;
+  }
+
+  private void reportStep(Membership current, Membership next) {
+    List<Integer> demotedIds = subtract(next.demoted(), current.demoted());
+    List<Integer> promotedIds = current.demoted().stream().filter(next::isVoter).toList();
+    if (!demotedIds.isEmpty()) {
+      String reason = isSilent(demotedIds.getFirst()) ? "silent" : "stopping";
+      group.reportEvent(ReplicaEvent.VOTERS_DEMOTED, "demotes the " + reason + " nodes " + demotedIds);
+    } else if (!promotedIds.isEmpty()) {
+      group.reportEvent(ReplicaEvent.VOTERS_PROMOTED, "promotes nodes " + promotedIds);
+    }
+  }
+
+  private Optional<Membership> findPromotion(Membership current) {
     List<Integer> readyIds =
         current.demoted().stream().filter(id -> isReady(id) && !isAbsent(id)).toList();
     if (readyIds.isEmpty()) {
-      return false;
+      return Optional.empty();
     }
-    group.reportEvent(ReplicaEvent.VOTERS_PROMOTED, "promotes nodes " + readyIds);
-    group.proposeMembership(
+    return Optional.of(
         current.enterJointConsensus(
             concat(current.voters(), readyIds), subtract(current.demoted(), readyIds)));
-    return true;
   }
 
   /** Silent voters go first, since stopping ones can still confirm the change. */
-  private boolean tryDemote(Membership current) {
+  private Optional<Membership> findDemotion(Membership current) {
     if (!hasAbsentVoter(current)) {
-      return false;
+      return Optional.empty();
     }
     // Commits will need every remaining voter, and one that is warming up answers slowly.
     boolean areOthersWarm =
         current.voters().stream().allMatch(id -> isAbsent(id) || leader.isWarm(id));
     List<Integer> absentIds =
         current.voters().stream()
-            .filter(id -> isSilent(id) || (hasBeenStopping(id) && areOthersWarm))
+            .filter(id -> group.demotionRules.isDue(leader, id) || (!group.demotionRules.isDeferred(id) && hasBeenStopping(id) && areOthersWarm))
             .filter(group.demotionRules::mayDemote)
             .sorted(Comparator.comparing(leader::isResponsive))
             .limit(group.demotionRules.getMaxDemotionCount(current))
@@ -102,13 +136,10 @@ final class MembershipChange {
     if (absentIds.isEmpty()
         || host.peers.isStopping(host.nodeId)
         || !canReplace(remainingIds, absentIds)) {
-      return false;
+      return Optional.empty();
     }
-    String reason = isSilent(absentIds.getFirst()) ? "silent" : "stopping";
-    group.reportEvent(ReplicaEvent.VOTERS_DEMOTED, "demotes the " + reason + " nodes " + absentIds);
-    group.proposeMembership(
+    return Optional.of(
         current.enterJointConsensus(remainingIds, concat(current.demoted(), absentIds)));
-    return true;
   }
 
   private Membership findNextStep(Membership current, @Nullable Membership target) {
@@ -179,10 +210,7 @@ final class MembershipChange {
   }
 
   private boolean isSilent(int nodeId) {
-    Replicator replicator = leader.getReplicator(nodeId);
-    return replicator != null
-        && replicator.getSilenceNanos()
-            >= DEMOTION_DELAY_IN_ELECTION_TIMEOUTS * host.electionTimeoutNanos;
+    return group.demotionRules.isSilent(leader, nodeId);
   }
 
   private boolean isReady(int nodeId) {

@@ -63,7 +63,8 @@ sealed interface Message {
    */
   record LineageRequest(long round, long lineageId, boolean isCounterRequest) implements Message {}
 
-  record LineageResponse(long round, long lineageId) implements Message {}
+  /** {@code isWarm} is for a {@link PlannedStop}. */
+  record LineageResponse(long round, long lineageId, boolean isWarm) implements Message {}
 
   /**
    * A {@link ProxyPoll} for the boot {@code bootId} of {@code nodeId} asks a voter to forget that
@@ -85,8 +86,14 @@ sealed interface Message {
 
   record VoteRequest(VotePhase phase, LogPosition last, Electorate electorate) implements Message {}
 
-  record VoteResponse(VotePhase phase, long requestTerm, boolean isGranted, VoterState state)
+  record VoteResponse(VotePhase phase, long requestTerm, boolean isGranted, VoterState state, @Nullable TakeoverBound bound)
       implements Message {}
+
+  /**
+   * What a recovering voter knows of the last {@link Takeover}: a candidate whose last entry precedes
+   * {@code term} may lack entries that two of {@code replicaIds} have committed.
+   */
+  record TakeoverBound(long term, List<Integer> replicaIds) {}
 
   /**
    * Entries that follow {@code previous}; a heartbeat if there are none.

@@ -1,12 +1,31 @@
 package dev.pawl.replication;
 
+import java.util.HashSet;
+import java.util.Set;
+
 /** Decides when a stopping node can exit: once its groups can do no more to prepare for that. */
 final class PlannedStop {
-  private PlannedStop() {}
+  private final Group group;
+  private final HostContext host;
 
-  /** Returns whether no handover or demotion of this node's replica is still to be expected. */
-  static boolean isPrepared(Group group) {
-    HostContext host = group.host;
+  /** The peers that have been normal and warm during the stop. */
+  private final Set<Integer> readyIds = new HashSet<>();
+
+  private long nextProbeNanos = Long.MIN_VALUE;
+
+  PlannedStop(Group group) {
+    this.group = group;
+    host = group.host;
+  }
+
+  void onPeerReady(int nodeId) {
+    if (host.peers.isStopping(host.nodeId)) {
+      readyIds.add(nodeId);
+    }
+  }
+
+  /** Returns whether no handover, demotion or promotion is still to be expected. */
+  boolean prepare() {
     Membership membership = group.log.getMembership();
     Leader leader = group.getLeader();
     if (leader != null) {
@@ -22,7 +41,30 @@ final class PlannedStop {
     }
     // The promotion of a running replica will allow the demotion of this one.
     return !membership.isJoint()
-        && !group.demotionRules.mayDemote(host.nodeId)
+        && (group.demotionRules.isDeferred(host.nodeId)
+            ? areOtherVotersReady(membership)
+            : !group.demotionRules.mayDemote(host.nodeId))
         && membership.demoted().stream().noneMatch(host.peers::isRunningDuringStop);
+  }
+
+  /**
+   * This replica stays a voter. Its machine may reboot, and its poll would then wait for a silent
+   * voter, so the leader demotes that one first. Followers hear one another only if they ask.
+   */
+  private boolean areOtherVotersReady(Membership membership) {
+    if (!group.recovery.isNormal()) {
+      return true;
+    }
+    if (host.getNowNanos() >= nextProbeNanos) {
+      nextProbeNanos = host.getNowNanos() + host.heartbeatIntervalNanos;
+      membership.voters().stream().filter(this::isUnready).forEach(group.lineages::probe);
+    }
+    return membership.voters().stream()
+        .filter(this::isUnready)
+        .noneMatch(id -> group.demotionRules.mayDemote(id) || host.peers.isRunningDuringStop(id));
+  }
+
+  private boolean isUnready(int nodeId) {
+    return nodeId != host.nodeId && !readyIds.contains(nodeId);
   }
 }

@@ -22,9 +22,11 @@ import java.util.stream.Stream;
  *   <li>If demotion has left two or four voters, and fewer than half of them are normal, the
  *       demoted replicas vote too. The voters' disks may be from before their promotion. Of six
  *       replicas, five suffice here too.
+ *   <li>If the candidate's log precedes the last {@link Takeover}, all of its replicas vote, and at
+ *       most one is flagged. If the catalog may have lost a takeover, they all answer a poll too.
  * </ol>
  *
- * <p>An {@link OperatorOverride} waives rules 1 and 3 for the nodes that are down, and rule 2 for
+ * <p>An {@link OperatorOverride} waives rules 1, 3 and 4 for the nodes that are down, and rule 2 for
  * those whose data it gives up. The group then continues in the override's history epoch.
  */
 final class QuorumRules {
@@ -89,14 +91,17 @@ final class QuorumRules {
     return !electorate.equals(group.log.getMembership().getElectorate());
   }
 
-  /** Returns the voters that a restart quorum needs. */
+  /** Returns the replicas that a restart quorum needs. */
   List<Integer> getRequiredVoterIds(Electorate electorate) {
-    return electorate.getVoters().stream().filter(id -> !isExcluded(id)).toList();
+    return (group.takeover.mayBeLost(electorate) ? electorate.getReplicas() : electorate.getVoters())
+        .stream().filter(id -> !isExcluded(id)).toList();
   }
 
   /** Returns the nodes that a candidate asks. */
   List<Integer> getAskedNodeIds(Electorate electorate) {
-    return Stream.concat(getConsultedNodeIds(electorate).stream(), electorate.demoted().stream())
+    Message.TakeoverBound bound = group.takeover.findBound(electorate);
+    return Stream.of(getConsultedNodeIds(electorate), electorate.demoted(), bound == null ? List.<Integer>of() : bound.replicaIds())
+        .flatMap(List::stream)
         .distinct()
         .toList();
   }
@@ -129,6 +134,7 @@ final class QuorumRules {
   /** Judges the answers to a term poll, this replica's own among them, by node id. */
   Verdict judgePoll(Electorate electorate, Map<Integer, VoterState> states) {
     if (electorate.hasRestartQuorum(states::containsKey)
+        && (!group.takeover.mayBeLost(electorate) || states.keySet().containsAll(electorate.demoted()))
         && coversCommittedEntries(electorate, states, _ -> false)) {
       return Verdict.SUFFICIENT;
     }
@@ -139,8 +145,12 @@ final class QuorumRules {
         : Verdict.INSUFFICIENT;
   }
 
-  /** Judges the granted votes of an election or a pre-vote, by node id. */
-  Verdict judgeElection(Electorate electorate, Map<Integer, VoterState> states) {
+  /**
+   * Judges the granted votes of an election or a pre-vote, by node id.
+   *
+   * @param takeoverIds the replicas of a takeover that the candidate's log precedes, or none
+   */
+  Verdict judgeElection(Electorate electorate, Map<Integer, VoterState> states, List<Integer> takeoverIds) {
     boolean isSubstitute = isSubstitute(electorate);
     if (!isSubstitute && electorate.hasMajority(matchState(states, VoterState::isNormal))) {
       return Verdict.SUFFICIENT;
@@ -150,13 +160,17 @@ final class QuorumRules {
     if (verdict == Verdict.INSUFFICIENT
         || (verdict == Verdict.SUFFICIENT
             && !isSubstitute
-            && states.keySet().containsAll(demotedIds))) {
+            && states.keySet().containsAll(demotedIds)
+            && states.keySet().containsAll(takeoverIds)
+            && coversTakeover(takeoverIds, states, _ -> false))) {
       return verdict;
     }
     Predicate<Integer> hasVotedOrIsExcluded = id -> states.containsKey(id) || isExcluded(id);
     return (electorate.hasMajority(states::containsKey) || isMajorityGone(electorate))
             && isCoveredByOverride(electorate, states)
             && getConsultedNodeIds(electorate).stream().allMatch(hasVotedOrIsExcluded)
+            && takeoverIds.stream().allMatch(hasVotedOrIsExcluded)
+            && coversTakeover(takeoverIds, states, this::isLossAccepted)
             && (isMajorityGone(electorate) ? electorate.demoted() : demotedIds)
                 .stream().allMatch(hasVotedOrIsExcluded)
         ? Verdict.OVERRIDDEN
@@ -215,6 +229,12 @@ final class QuorumRules {
     return !participants.isEmpty() && participants.stream().allMatch(predicate);
   }
 
+  /** Returns whether all of {@code replicaIds} but one have voted unflagged, or are waived. */
+  static boolean coversTakeover(List<Integer> replicaIds, Map<Integer, VoterState> states, IntPredicate isWaived) {
+    IntPredicate isCovered = matchState(states, state -> !state.hasLostData()).or(isWaived);
+    return replicaIds.stream().filter(id -> !isCovered.test(id)).count() <= 1;
+  }
+
   /** Rule 2, in which the voters that satisfy {@code isWaived} count as unflagged. */
   private static boolean coversCommittedEntries(
       Electorate electorate, Map<Integer, VoterState> states, IntPredicate isWaived) {
@@ -256,7 +276,7 @@ final class QuorumRules {
         .toList();
   }
 
-  private static IntPredicate matchState(
+  static IntPredicate matchState(
       Map<Integer, VoterState> states, Predicate<VoterState> predicate) {
     return nodeId -> {
       VoterState state = states.get(nodeId);

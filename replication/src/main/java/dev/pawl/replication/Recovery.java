@@ -418,6 +418,8 @@ final class Recovery {
 
   private void tryCompletePoll(Electorate electorate) {
     if (!isConfirmed(electorate)
+        || group.takeover.isAwaitingArbiter(electorate)
+        || (group.takeover.findBound(electorate) != null && isSuperseded(electorate))
         || !getMissingNodeIds(electorate).isEmpty()
         || (isMajorityRecovering(electorate) && isAwaitingDiskEvidence())) {
       return;

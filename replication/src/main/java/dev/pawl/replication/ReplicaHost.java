@@ -1,5 +1,8 @@
 package dev.pawl.replication;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.IntFunction;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.Storage;
 import java.util.Collection;
@@ -207,6 +210,34 @@ public final class ReplicaHost {
     context.isHistoryCopyEnabled = isEnabled;
   }
 
+  /**
+   * Names the nodes that leaders demote only after a long silence, or if another voter is about to
+   * need that. A short outage of one then leaves any two replicas a quorum, as in Raft.
+   */
+  public void deferDemotions(List<Integer> nodeIds) {
+    context.lateDemotionIds = nodeIds;
+  }
+
+  /**
+   * Gives the groups an arbiter for {@link Takeover}s. Call it before any opens, and again whenever
+   * an arbiter's last vote or replicas may have changed.
+   *
+   * @param arbiters returns a group's arbiter, or null until it has every vote that the catalog has
+   *     cast before this boot
+   */
+  public void setArbiters(IntFunction<@Nullable Arbiter> arbiters) {
+    context.arbiters = arbiters;
+    groupsById.values().forEach(group -> group.takeover.onArbiterChanged());
+  }
+
+  /** Returns what to send to the catalog's leader. A request may be lost, delayed or repeated. */
+  public List<TakeoverRequest> pollTakeoverRequests() {
+    context.scheduler.readClock();
+    return groupsById.values().stream()
+        .flatMap(group -> Stream.ofNullable(group.takeover.pollRequest()))
+        .toList();
+  }
+
   /** Lets replicas resume after a {@linkplain RestartProof proven restart}, from now on. */
   public void enableProvenRestarts() {
     context.isProvenRestartEnabled = true;
@@ -232,7 +263,7 @@ public final class ReplicaHost {
     beginEvent();
     context.peers.markStopping();
     groupsById.values().forEach(Group::activate);
-    return groupsById.values().stream().allMatch(PlannedStop::isPrepared);
+    return groupsById.values().stream().map(group -> group.plannedStop.prepare()).reduce(true, Boolean::logicalAnd);
   }
 
   /**

@@ -58,9 +58,11 @@ class DataLossTest {
   void flaggedMajorityOfTheOutgoingHalfBlocksAJointMembership() {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     TestNode staleLeader = cluster.getNode(1);
-    cluster.network.isolate(staleLeader);
+    cluster.network.hold(it -> it.hasMembership(Membership::isJoint));
     staleLeader.getHost().setTargetMembership(GROUP, List.of(1, 2), List.of(), 1);
     cluster.waitUntil("it is joint", () -> staleLeader.getStatus(GROUP).membership().isJoint());
+    cluster.network.heal();
+    cluster.network.isolate(staleLeader);
     commitWithoutPausedLeader(cluster);
 
     cluster.getNode(2).loseDisk(GROUP);

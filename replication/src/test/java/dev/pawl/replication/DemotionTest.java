@@ -132,8 +132,12 @@ class DemotionTest {
     TestNode successor = cluster.getNode(3);
     cluster.startLoad(20);
     cluster.network.cutLink(successor, deposed);
-    cluster.runFor(1_900);
+    cluster.network.hold(it -> it.hasMembership(Membership::isJoint));
+    cluster.waitUntil(
+        "node 1 has proposed the demotion",
+        () -> deposed.getStatus(GROUP).membership().demoted().contains(3));
     SimulatedDisk.Copy oldDisk = restored.disk.copy();
+    cluster.network.heal();
     cluster.network.isolate(deposed);
     deposed.setPaused(true);
     cluster.commitCommands(10);
@@ -141,15 +145,24 @@ class DemotionTest {
     cluster.network.isolate(successor);
     restored.restartWithDisk(oldDisk);
     deposed.setPaused(false);
-    cluster.waitUntil(
-        "node 1 has proposed the demotion",
-        () -> deposed.getStatus(GROUP).membership().demoted().contains(3));
     cluster.network.heal();
     cluster.network.isolate(successor);
     cluster.runFor(5_000);
 
     assertThat(restored.getStatus(GROUP).isRecovering()).isTrue();
     cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void leaderProposesNoJointMembershipThatNeedsAVoterThatHasJustDied() {
+    startGroup(3, 3);
+    cluster.network.isolate(cluster.getNode(3));
+    cluster.runFor(1_500);
+
+    cluster.getNode(2).powerOff();
+    cluster.runFor(3_000);
+
+    cluster.healAndConverge(getNodes(1, 3));
   }
 
   @Test

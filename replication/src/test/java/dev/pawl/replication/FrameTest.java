@@ -41,7 +41,8 @@ class FrameTest {
           new PollResponse(3, new VoterState(true, false, true, false, 17), true),
           new VoteRequest(VotePhase.CONFIRMATION, POSITION, ELECTORATE),
           new VoteResponse(
-              VotePhase.PRE_VOTE, 4, true, new VoterState(false, true, true, false, 0)),
+              VotePhase.PRE_VOTE, 4, true, new VoterState(false, true, true, false, 0), null),
+          new VoteResponse(VotePhase.VOTE, 4, true, new VoterState(false, true, true, false, 0), new Message.TakeoverBound(Long.MAX_VALUE, List.of(1, 2, 5))),
           new Append(
               5,
               POSITION,
@@ -57,7 +58,7 @@ class FrameTest {
           new PollRequest(1, 2, -3),
           new PollResponse(3, new VoterState(true, false, true, false, 17), false, ELECTORATE),
           new Message.LineageRequest(19, -20, true),
-          new Message.LineageResponse(21, -22),
+          new Message.LineageResponse(21, -22, true),
           new Message.LineageReset(23, -24, true),
           new KeepAliveResponse(),
           new VolumeStatus(true, false, 18, Long.MAX_VALUE),

@@ -58,6 +58,9 @@ final class Simulation {
       List<Integer> voters = drawVoters();
       placements.add(new TestPlacement(groupId, voters, voters, 0));
     }
+    cluster.arbiter = new TestArbiter(placements::get);
+    cluster.lateDemotionIds = seed % 5 == 0 ? List.of(1, 2, 3) : List.of();
+    cluster.getNodes().forEach(TestNode::restartProcess);
     operator = losesMajorities ? new TestOperator(cluster, placements) : null;
     List<Consumer<TestNode>> allFaults =
         List.of(
@@ -69,6 +72,7 @@ final class Simulation {
             this::pauseNode,
             this::cutLinks,
             this::isolateNode,
+            this::isolateTwoInTurn,
             this::slowDisk,
             this::hangDisk,
             this::closeConnection,
@@ -171,6 +175,14 @@ final class Simulation {
       placements.stream()
           .filter(it -> !node.hasGroup(it.groupId()))
           .forEach(it -> getInputChecker(it).onDataLost(node.id));
+    }
+    if (node.isRunning() && random.nextInt(4) == 0) {
+      cluster.arbiter.publishTo(node);
+      for (TakeoverRequest request : node.getHost().pollTakeoverRequests()) {
+        long delayMillis = random.nextLong(2_000 >> random.nextInt(10));
+        cluster.events.schedule(
+            delayMillis * EventQueue.NANOS_PER_MILLI, () -> cluster.arbiter.castVote(request));
+      }
     }
     damagedNodes.removeIf(this::isRecovered);
     cluster.runFor(random.nextInt(20));
@@ -318,6 +330,21 @@ final class Simulation {
   private void isolateNode(TestNode node) {
     cluster.network.isolate(node);
     scheduleRepair(cluster.network::heal);
+  }
+
+  /** The first is demoted, and returns when the second leaves, so that the third takes over. */
+  private void isolateTwoInTurn(TestNode first) {
+    cluster.network.isolate(first);
+    long delayMillis = random.nextLong(2_200, 3_500);
+    cluster.events.schedule(
+        delayMillis * EventQueue.NANOS_PER_MILLI,
+        () -> {
+          cluster.network.heal();
+          if (cluster.events.getNowMillis() < FAULT_PHASE_MILLIS) {
+            cluster.getNodes().forEach(this::copyDisk);
+            cluster.network.isolate(pickFaultTarget());
+          }
+        });
   }
 
   private void disturbNetwork(TestNode ignored) {

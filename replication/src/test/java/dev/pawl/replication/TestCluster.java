@@ -40,6 +40,11 @@ final class TestCluster {
   /** Whether replicas get a settled membership before a poll needs it. */
   boolean hasCatalog;
 
+  /** These two apply to the processes that start later. */
+  TestArbiter arbiter;
+
+  List<Integer> lateDemotionIds = List.of();
+
   private long lastHistoryEpoch;
 
   TestCluster(long seed, int nodeCount, ReplicationConfig config) {

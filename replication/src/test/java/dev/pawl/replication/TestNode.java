@@ -51,6 +51,10 @@ final class TestNode implements Clock, ReplicaListener {
             this::createMachine,
             this);
     host.enableProvenRestarts();
+    host.deferDemotions(cluster.lateDemotionIds);
+    if (cluster.arbiter != null) {
+      host.setArbiters(_ -> null);
+    }
     storage.getRecoveredGroupIds().forEach(getHost()::openGroup);
   }
 

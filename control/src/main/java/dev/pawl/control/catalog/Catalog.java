@@ -1,5 +1,7 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.replication.CatalogVote;
+import dev.pawl.control.catalog.Row.TakeoverRow;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
@@ -56,6 +58,7 @@ public final class Catalog implements Definitions {
   private CountersRow counters = new CountersRow(0, 0, 0, 0, 0);
   private TreePMap<Integer, NodeRow> nodes = TreePMap.empty();
   private TreePMap<Integer, Assignment> assignments = TreePMap.empty();
+  private TreePMap<Integer, TakeoverRow> takeovers = TreePMap.empty();
   private TreePMap<Integer, TenantRow> tenants = TreePMap.empty();
   private TreePMap<String, TenantRow> tenantsByName = TreePMap.empty();
   private TreePMap<Integer, StreamRow> streams = TreePMap.empty();
@@ -83,6 +86,7 @@ public final class Catalog implements Definitions {
     counters = base.counters;
     nodes = base.nodes;
     assignments = base.assignments;
+    takeovers = base.takeovers;
     tenants = base.tenants;
     tenantsByName = base.tenantsByName;
     streams = base.streams;
@@ -161,6 +165,10 @@ public final class Catalog implements Definitions {
     return nodes.values().stream().filter(node -> node.state() == NodeState.REMOVED).toList();
   }
 
+  public int countNodesEverAdded() {
+    return nodes.size();
+  }
+
   /** Finds a node, even a removed one. */
   public @Nullable NodeRow findNode(int nodeId) {
     return nodes.get(nodeId);
@@ -179,6 +187,11 @@ public final class Catalog implements Definitions {
 
   public Assignment getAssignment(int groupId) {
     return requireNonNull(assignments.get(groupId));
+  }
+
+  public CatalogVote getLastVote(int partition) {
+    TakeoverRow row = takeovers.get(partition);
+    return row == null ? CatalogVote.NONE : row.vote();
   }
 
   /** Counts the started partitions whose replicas are not yet the assigned ones. */
@@ -366,6 +379,7 @@ public final class Catalog implements Definitions {
             nodes.values(),
             certificates.values(),
             assignments.values(),
+            takeovers.values(),
             tenants.values(),
             streams.values(),
             tokens.values(),
@@ -393,6 +407,7 @@ public final class Catalog implements Definitions {
               mutation.isDeletion() ? recentChanges.minus(row) : recentChanges.plus(row);
       case NodeRow row -> nodes = update(nodes, row.getId(), row, mutation);
       case Assignment row -> assignments = update(assignments, row.groupId(), row, mutation);
+      case TakeoverRow row -> takeovers = update(takeovers, row.partition(), row, mutation);
       case TokenRow row -> tokens = update(tokens, row.token().id(), row, mutation);
       case RevocationsRow row -> revocations = update(revocations, row.scope(), row, mutation);
       case BinaryRow row -> binaries = update(binaries, row.sha256(), row, mutation);

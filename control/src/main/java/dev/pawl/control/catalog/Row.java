@@ -1,5 +1,6 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.replication.CatalogVote;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ClusterFeature;
@@ -38,7 +39,8 @@ public sealed interface Row
         Row.CertificatesRow,
         Row.IncarnationsRow,
         Row.ConnectorRow,
-        Row.EnforcementRow {
+        Row.EnforcementRow,
+        Row.TakeoverRow {
   /** Returns the row's key in the state store. */
   default String getKey() {
     return switch (this) {
@@ -46,6 +48,7 @@ public sealed interface Row
       case CountersRow _ -> "counters";
       case NodeRow node -> "node/" + node.getId();
       case Assignment assignment -> "assignment/" + assignment.groupId();
+      case TakeoverRow takeover -> "takeover/" + takeover.partition();
       case TenantRow tenant -> "tenant/" + tenant.id();
       case StreamRow stream -> "stream/" + stream.definition().id();
       case TokenRow token -> "token/" + token.token().id();
@@ -111,7 +114,7 @@ public sealed interface Row
    *
    * @param version the number of transactions
    * @param revision see {@link Definitions#getRevision}
-   * @param routingRevision the version that last changed a node or an assignment
+   * @param routingRevision the version that last changed a node, an assignment or a vote
    * @param lastObjectId the highest id of a tenant, module or subscription
    * @param lossIdFloor the id above which objects were created since the last accepted loss, or 0
    */
@@ -308,4 +311,6 @@ public sealed interface Row
       return enforcedVersion < requiredVersion;
     }
   }
+
+  record TakeoverRow(int partition, CatalogVote vote) implements Row {}
 }

@@ -1,5 +1,6 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.control.catalog.Row.TakeoverRow;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
@@ -145,7 +146,7 @@ public final class Transaction {
         case LossesRow _, IncarnationsRow _ -> hasDefinitions = true;
         case TokenRow _ -> hasDefinitions |= mutation.isDeletion();
         case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
-        case NodeRow _, Assignment _ -> hasRouting = true;
+        case NodeRow _, Assignment _, TakeoverRow _ -> hasRouting = true;
         case CountersRow _,
             BinaryRow _,
             CertificatesRow _,
@@ -178,6 +179,7 @@ public final class Transaction {
               || hadStreams(stream.definition().tenant());
       case TenantRow tenant -> !before.getStreams(tenant).isEmpty();
       case TokenRow _ -> mutation.isDeletion();
+      case TakeoverRow _ -> false;
       case LossesRow _, IncarnationsRow _, CertificatesRow _ -> false;
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, ConnectorRow _ -> false;
@@ -192,6 +194,7 @@ public final class Transaction {
       case TenantRow _ -> mutation.isDeletion();
       case SubscriptionRow row -> mutation.isDeletion() || row.replacesDefault();
       case ReplacedDefaultsRow _ -> true;
+      case TakeoverRow _ -> false;
       case LossesRow _, IncarnationsRow _, CertificatesRow _ -> false;
       case ConnectorRow _ -> false;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, TokenRow _, RestoresRow _ -> false;

@@ -56,6 +56,7 @@ public final class Controller {
 
   private static final int MIN_COMPLETE_VOTER_COUNT = 2;
 
+  private final CatalogWriter writer;
   private final Timers timers;
   private final Executor planExecutor;
   private final int maxMovesPerNode;
@@ -83,6 +84,7 @@ public final class Controller {
       Executor planExecutor,
       Supplier<ReplicaStatus> catalogStatus,
       IntConsumer inviteNode) {
+    this.writer = writer;
     this.timers = timers;
     this.planExecutor = planExecutor;
     this.maxMovesPerNode = config.maxMovesPerNode();
@@ -155,6 +157,9 @@ public final class Controller {
   public void onReport(int nodeId, ControlMessage.Report report) {
     monitor.onReport(nodeId, report);
     leaderBalancer.onReport(nodeId, report);
+    if (!report.takeoverRequests().isEmpty()) {
+      writer.update(transaction -> TakeoverVotes.castVotes(transaction, report.takeoverRequests()));
+    }
   }
 
   private void onTick(Transaction transaction) {

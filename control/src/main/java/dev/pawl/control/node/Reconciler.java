@@ -1,5 +1,6 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
@@ -70,6 +71,7 @@ public final class Reconciler {
     this.host = host;
     this.recoveredGroupIds = recoveredGroupIds;
     host.applyDiskEvidence(DiskEvidence.PENDING);
+    host.setArbiters(_ -> null);
   }
 
   /**
@@ -87,6 +89,7 @@ public final class Reconciler {
     if (catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {
       host.enableProvenRestarts();
     }
+    host.deferDemotions(TakeoverVotes.getLateDemotionIds(catalog));
     if (!hasOpenedRecovered) {
       hasOpenedRecovered = true;
       getAssignments(catalog)
@@ -97,6 +100,7 @@ public final class Reconciler {
       currentCatalog = catalog;
       if (reconciledRoutingRevision != catalog.getCounters().routingRevision()) {
         getAssignments(catalog).forEach(this::reconcile);
+        host.setArbiters(partition -> TakeoverVotes.getArbiter(currentCatalog, partition));
         if (isInitialBoot && reconciledRoutingRevision == 0) {
           host.getGroupIds().forEach(host::markIntact);
         }
@@ -201,7 +205,7 @@ public final class Reconciler {
         reportedLateness,
         config.maxClusterVersion(),
         hasUncheckedLoss,
-        "");
+        "", host.pollTakeoverRequests());
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */

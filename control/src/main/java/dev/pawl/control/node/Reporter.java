@@ -61,7 +61,7 @@ public final class Reporter {
                   .reduce(Lateness.NONE, Lateness::plus),
               parts.getFirst().maxClusterVersion(),
               parts.stream().anyMatch(ControlMessage.Report::hasUncheckedLoss),
-              certificateFingerprint));
+              certificateFingerprint, parts.stream().flatMap(part -> part.takeoverRequests().stream()).toList()));
     }
     scheduleReport();
   }

@@ -1,5 +1,6 @@
 package dev.pawl.control.rpc;
 
+import dev.pawl.replication.TakeoverRequest;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus.DiskMark;
 import dev.pawl.replication.SettledMembership;
@@ -43,7 +44,8 @@ public sealed interface ControlMessage {
       Lateness lateness,
       int maxClusterVersion,
       boolean hasUncheckedLoss,
-      String certificateFingerprint)
+      String certificateFingerprint,
+      List<TakeoverRequest> takeoverRequests)
       implements ControlMessage {}
 
   record Arrival(int partition, long assignmentVersion, boolean isCopyingHistory) {}

@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
@@ -403,6 +404,7 @@ final class ControlLoop implements NodeLoop {
     if (catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {
       host.enableProvenRestarts();
     }
+    host.deferDemotions(TakeoverVotes.getLateDemotionIds(catalog));
     partitionLoops.publishCatalog(catalog, isCurrent, identities.isInitialBoot());
     if (isCurrent && membershipRevision != catalog.getCounters().routingRevision()) {
       membershipRevision = catalog.getCounters().routingRevision();

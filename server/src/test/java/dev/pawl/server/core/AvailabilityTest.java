@@ -173,11 +173,18 @@ class AvailabilityTest {
     cluster.callCatalog(new CreateTenant("later"));
   }
 
-  @Test
-  void nodeThatDiesDuringMovesIsDemotedSoThatAnotherCanRestart() {
+  /** From cluster version 4, a cluster of this size demotes late, and restarts are proven. */
+  @ParameterizedTest
+  @CsvSource({"3", "4"})
+  void nodeThatDiesDuringMovesLetsAnotherRestart(int clusterVersion) {
     for (int elapsedMillis = 0; elapsedMillis <= 600; elapsedMillis += 100) {
-      TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
-      cluster.start(4);
+      TestCluster cluster = new TestCluster(0);
+      for (int nodeId = 1; nodeId <= 4; nodeId++) {
+        cluster.maxClusterVersionsByNode.put(nodeId, clusterVersion);
+        cluster.start(nodeId);
+      }
+      cluster.callNode(1, TestCluster.createInit(PARTITION_COUNT, 1, 2, 3));
+      cluster.waitUntilHealthy();
       cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
       while (cluster.callNode(4, new GetNodeStatus()).groupIds().size() < 2) {
         cluster.events.runFor(10);
@@ -185,10 +192,14 @@ class AvailabilityTest {
       cluster.events.runFor(elapsedMillis);
       cluster.kill(3);
       cluster.events.runFor(8_000);
-      cluster.kill(2);
+      cluster.killProcess(2);
       cluster.start(2);
       cluster.events.runFor(8_000);
 
+      ClusterStatus status = cluster.waitUntil(_ -> true);
+      assertThat(status.leaderIdsByGroup()).as("after a death at %d ms", elapsedMillis).doesNotContain(0);
+      // A new replica's poll waits for the dead node until that is demoted.
+      cluster.events.runFor(clusterVersion == 3 ? 0 : 40_000);
       assertThat(cluster.waitUntil(_ -> true).blockers())
           .as("blockers after a death at %d ms", elapsedMillis)
           .isEmpty();
@@ -339,7 +350,6 @@ class AvailabilityTest {
   }
 
   @Test
-  @ExpectedFailure(value = "known/13", message = "leaders beside the dead node")
   void groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff() {
     TestCluster cluster = TestCluster.createHealthy(3, 1);
     cluster.isolate(List.of(3));

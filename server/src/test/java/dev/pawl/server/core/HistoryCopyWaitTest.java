@@ -98,7 +98,7 @@ class HistoryCopyWaitTest {
 
     cluster.kill(4);
     cluster.events.runFor(8_000);
-    cluster.kill(2);
+    cluster.killProcess(2);
     cluster.start(2);
     cluster.events.runFor(60_000);
 

@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.replication.ReplicaStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,6 +111,14 @@ final class TestCluster {
 
   TestProcess findProcess(int nodeId) {
     return processesByNode.get(nodeId);
+  }
+
+  /** Unlike a status request, it takes no time. */
+  List<ReplicaStatus> getReplicaStatuses() {
+    return processesByNode.values().stream()
+        .flatMap(process -> IntStream.range(0, LOOP_COUNT).mapToObj(process.node::getLoop))
+        .flatMap(loop -> loop.getReplicaStatuses().stream())
+        .toList();
   }
 
   void start(int nodeId) {

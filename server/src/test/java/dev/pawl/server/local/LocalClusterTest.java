@@ -118,6 +118,9 @@ class LocalClusterTest {
     load.waitForProgress();
     waitUntilNoProblemRemains();
     cluster.kill(3);
+    // Without a planned stop, three nodes would demote node 3 only after 30 s.
+    cluster.stop(1);
+    cluster.start(1);
     Set<Integer> replacedIds = new HashSet<>();
     waitUntilOnlyNode3IsAbsent(replacedIds);
     for (int nodeId : List.of(1, 2)) {

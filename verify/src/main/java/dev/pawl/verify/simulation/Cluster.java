@@ -20,8 +20,12 @@ final class Cluster {
   private final ProbeTimes probeTimes;
   private final Map<Integer, Integer> changeCountsByGroup = new HashMap<>();
   private final List<Machine> machines = new ArrayList<>();
+  private final Map<List<Integer>, List<Object>> statesByReplica = new HashMap<>();
+  private final Environment environment;
+  private long lastChangeNanos;
 
   Cluster(Environment environment, Scenario scenario) {
+    this.environment = environment;
     this.scenario = scenario;
     this.network = new Network(environment, scenario);
     this.durability = new DurabilityMonitor(environment, historyMonitor);
@@ -94,6 +98,11 @@ final class Cluster {
         .flatMap(process -> process.getReplicaStatuses().stream());
   }
 
+  /** Returns when an inspection last saw a replica start, recover or change its membership. */
+  long getLastChangeNanos() {
+    return lastChangeNanos;
+  }
+
   /** Checks and traces the replicas of every running node. */
   void inspectReplicas() {
     inspectReplicasExcept(0);
@@ -105,6 +114,10 @@ final class Cluster {
       if (process != null && machine.getId() != nodeId) {
         for (ReplicaStatus status : process.getReplicaStatuses()) {
           process.traceReplica(status);
+          List<Object> state = List.of(status.isRecovering(), status.membership());
+          if (!state.equals(statesByReplica.put(List.of(machine.getId(), status.groupId()), state))) {
+            lastChangeNanos = environment.getNowNanos();
+          }
           GroupLog log = durability.getLog(machine.getId(), status.groupId());
           commits.checkReplica(machine.getId(), status, log);
           historyMonitor.checkReplica(machine.getId(), status, log);

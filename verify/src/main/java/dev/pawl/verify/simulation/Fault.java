@@ -21,6 +21,11 @@ enum Fault {
    * restart marker that it has left there.
    */
   STALE_MARKER,
+  /**
+   * Cuts a node off until it is demoted, and then another, so that the third takes over. That one may
+   * then return to an older disk, and reach only the second.
+   */
+  ISOLATE_TWO_IN_TURN,
   PAUSE,
   /** Short pauses in close succession, which make a leader hand over. */
   REPEATED_PAUSES,
@@ -79,6 +84,7 @@ enum Fault {
   boolean losesData() {
     return this == EMPTY_DISK
         || this == OLD_DISK
+        || this == ISOLATE_TWO_IN_TURN
         || this == STALE_MARKER
         || this == FLIPPED_BIT
         || this == ISOLATE_THEN_LOSE_DATA

@@ -132,6 +132,7 @@ final class FaultInjector {
                 pause(others.getLast(), false);
               });
       case STALE_MARKER -> moveAndRollBack(target, others);
+      case ISOLATE_TWO_IN_TURN -> isolateTwoInTurn();
       case PAUSE -> pause(target, false);
       case REPEATED_PAUSES -> pauseRepeatedly(target, environment.getRandom().nextInt(2, 12));
       case PAUSE_ONE_LOOP -> pauseLoop(target);
@@ -296,6 +297,46 @@ final class FaultInjector {
     scheduleFault(1_500, () -> isolateThen(others.getFirst(), connected, rollBack));
   }
 
+  private void isolateTwoInTurn() {
+    long timeoutMillis = cluster.getScenario().replication().electionTimeoutMillis();
+    long demotionMillis = 2 * timeoutMillis + environment.drawLogUniform(100, 1_000);
+    long takeoverMillis = 2 * timeoutMillis + environment.drawLogUniform(500, 2_500);
+    List<ReplicaStatus> leaders =
+        cluster.getLeaderStatuses().stream()
+            .filter(it -> it.membership().voters().size() == Scenario.REPLICA_COUNT)
+            .toList();
+    if (leaders.isEmpty()
+        || environment.getNowNanos() + Environment.toNanos(demotionMillis + takeoverMillis) >= endNanos) {
+      return;
+    }
+    List<Integer> voterIds = new ArrayList<>(environment.drawElement(leaders).membership().voters());
+    Collections.shuffle(voterIds, environment.getRandom());
+    Machine demoted = cluster.getMachine(voterIds.get(0));
+    Machine silent = cluster.getMachine(voterIds.get(1));
+    Machine winner = cluster.getMachine(voterIds.get(2));
+    isolate(demoted, demotionMillis);
+    environment.schedule(
+        Environment.toNanos(demotionMillis) - 1,
+        () -> {
+          SimulatedDisk.Copy oldDisk = winner.getDisk().copy();
+          isolate(silent, takeoverMillis);
+          environment.schedule(
+              Environment.toNanos(takeoverMillis) - 1,
+              () -> {
+                if (environment.drawBoolean(0.5) && tryReserveDataLoss(winner)) {
+                  isolate(demoted, 1_000 + drawDurationMillis());
+                  restartWithDisk(winner, oldDisk);
+                }
+              });
+        });
+  }
+
+  private void isolate(Machine machine, long durationMillis) {
+    List<Machine> others = new ArrayList<>(cluster.getMachines());
+    others.remove(machine);
+    partition(List.of(machine), others, true, durationMillis);
+  }
+
   /** Nodes that have left are in no group, so their loss of data is within the fault bound. */
   private void restoreRemovedNodes() {
     List<Machine> removed = List.copyOf(firstDiskCopies.keySet());
@@ -391,7 +432,7 @@ final class FaultInjector {
 
   private int partition(
       List<Machine> senders, List<Machine> receivers, boolean isSymmetric, long durationMillis) {
-    List<Route> routes = getRoutes(senders, receivers, isSymmetric);
+    List<Route> routes = network.getRoutes(senders, receivers, isSymmetric);
     routes.forEach(network::block);
     return addFault(
         "block " + senders + (isSymmetric ? " <-> " : " -> ") + receivers,
@@ -422,7 +463,7 @@ final class FaultInjector {
 
   private void degradeRoutes(
       Fault fault, List<Machine> senders, BiConsumer<Route, Boolean> setter) {
-    List<Route> routes = getRoutes(senders, cluster.getMachines(), environment.drawBoolean(0.5));
+    List<Route> routes = network.getRoutes(senders, cluster.getMachines(), environment.drawBoolean(0.5));
     routes.forEach(route -> setter.accept(route, true));
     addFault(fault + " " + senders, () -> routes.forEach(route -> setter.accept(route, false)));
   }
@@ -442,20 +483,6 @@ final class FaultInjector {
     addFault(
         "move the clock of " + machine + " by " + jumpMillis + " ms",
         () -> machine.setClockJumpMillis(0));
-  }
-
-  private List<Route> getRoutes(
-      List<Machine> senders, List<Machine> receivers, boolean isSymmetric) {
-    List<Route> routes = new ArrayList<>();
-    for (Machine sender : senders) {
-      for (Machine receiver : receivers) {
-        routes.add(network.getRoute(sender.getId(), receiver.getId()));
-        if (isSymmetric) {
-          routes.add(network.getRoute(receiver.getId(), sender.getId()));
-        }
-      }
-    }
-    return routes;
   }
 
   private int addFault(String description, Runnable repair) {

@@ -160,7 +160,7 @@ final class Machine implements Scheduler {
   }
 
   /** Peers see their connections close, or else only silence. */
-  private void stopProcess(boolean losesPower) {
+  void stopProcess(boolean losesPower) {
     if (process == null) {
       return;
     }

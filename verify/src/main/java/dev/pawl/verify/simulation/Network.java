@@ -45,6 +45,20 @@ final class Network {
     return routes[fromNodeId - 1][toNodeId - 1];
   }
 
+  List<Route> getRoutes(
+      List<Machine> senders, List<Machine> receivers, boolean isSymmetric) {
+    List<Route> routes = new ArrayList<>();
+    for (Machine sender : senders) {
+      for (Machine receiver : receivers) {
+        routes.add(getRoute(sender.getId(), receiver.getId()));
+        if (isSymmetric) {
+          routes.add(getRoute(receiver.getId(), sender.getId()));
+        }
+      }
+    }
+    return routes;
+  }
+
   long drawDelayNanos() {
     long maxDelayNanos = environment.drawBoolean(0.01) ? 10 * delayNanos : delayNanos;
     return environment.getRandom().nextLong(delayNanos / 4, maxDelayNanos);

@@ -213,6 +213,7 @@ public final class Simulation {
     new SteadyLoadProbe(environment, cluster, this::waitUntil)
         .checkProgress(workload.topology.getPartitions());
     new SourceRenewalProbe(environment, cluster, this::waitUntil).checkRenewal();
+    new AvailabilityProbe(environment, cluster, operator, this::waitUntil).checkAvailability();
   }
 
   private void checkReplays(Topology topology, int partition) {
