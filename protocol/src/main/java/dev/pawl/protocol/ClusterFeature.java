@@ -70,6 +70,9 @@ public enum ClusterFeature {
   /** A restart may prove from a marker in shared memory that its disk is current. */
   PROVEN_RESTARTS(4),
 
+  /** A node that cannot reach the catalog's leader reports to it through other nodes. */
+  RELAYED_REPORTS(4),
+
   /** The catalog may cast the vote of a partition's silent voter. */
   TAKEOVERS(4),
 

@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import org.jspecify.annotations.Nullable;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import java.util.Collections;
@@ -15,8 +16,10 @@ import java.util.function.IntPredicate;
  *     lineage has ended
  * @param id random, and not {@link #NO_ID}
  * @param idsByPeerId the lineages of the peers that this replica can confirm
+ * @param trustedClockOffsetMillis the wall clock minus the monotonic one, while a quorum's clocks agree
+ *     with it. The monotonic clock outlives a process, as the restart marker does
  */
-record Lineage(long continuityId, long id, Map<Integer, Long> idsByPeerId) {
+record Lineage(long continuityId, long id, Map<Integer, Long> idsByPeerId, @Nullable Long trustedClockOffsetMillis) {
   static final long NO_ID = 0;
 
   Lineage {
@@ -30,18 +33,26 @@ record Lineage(long continuityId, long id, Map<Integer, Long> idsByPeerId) {
   Lineage withPeer(int nodeId, long lineageId) {
     Map<Integer, Long> ids = new TreeMap<>(idsByPeerId);
     ids.put(nodeId, lineageId);
-    return new Lineage(continuityId, id, ids);
+    return new Lineage(continuityId, id, ids, trustedClockOffsetMillis);
   }
 
   Lineage withoutPeers(IntPredicate isForgotten) {
     Map<Integer, Long> ids = new TreeMap<>(idsByPeerId);
     ids.keySet().removeIf(isForgotten::test);
-    return new Lineage(continuityId, id, ids);
+    return new Lineage(continuityId, id, ids, trustedClockOffsetMillis);
+  }
+
+  Lineage withTrustedClockOffset(@Nullable Long offsetMillis) {
+    return new Lineage(continuityId, id, idsByPeerId, offsetMillis);
   }
 
   void writeTo(WireWriter writer) {
     writer.writeLong(continuityId).writeLong(id).writeVarint(idsByPeerId.size());
     idsByPeerId.forEach((nodeId, lineageId) -> writer.writeVarint(nodeId).writeLong(lineageId));
+    writer.writeBoolean(trustedClockOffsetMillis != null);
+    if (trustedClockOffsetMillis != null) {
+      writer.writeLong(trustedClockOffsetMillis);
+    }
   }
 
   static Lineage readFrom(WireReader reader) {
@@ -51,6 +62,6 @@ record Lineage(long continuityId, long id, Map<Integer, Long> idsByPeerId) {
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       ids.put(reader.readCount(), reader.readLong());
     }
-    return new Lineage(continuityId, id, ids);
+    return new Lineage(continuityId, id, ids, reader.readBoolean() ? reader.readLong() : null);
   }
 }

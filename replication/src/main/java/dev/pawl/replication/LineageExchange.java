@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import java.util.Objects;
 import dev.pawl.replication.Message.LineageRequest;
 import dev.pawl.replication.Message.LineageReset;
 import dev.pawl.replication.Message.LineageResponse;
@@ -41,7 +42,7 @@ final class LineageExchange {
     }
     if (log.findLineage() == null) {
       long id = host.random.nextLong() | 1;
-      log.saveLineage(new Lineage(host.storage.getContinuityId(), id, Map.of()));
+      log.saveLineage(new Lineage(host.storage.getContinuityId(), id, Map.of(), null));
     }
     if (!log.getMembership().equals(askedMembership)) {
       askedMembership = log.getMembership();
@@ -52,6 +53,14 @@ final class LineageExchange {
   void onHeartbeatInterval() {
     process();
     log.getMembership().voters().forEach(this::askIfUnknown);
+    Lineage lineage = log.findLineage();
+    if (lineage != null) {
+      Long offsetMillis =
+          host.peers.findTrustedClockOffset(log.getMembership(), lineage.trustedClockOffsetMillis());
+      if (!Objects.equals(offsetMillis, lineage.trustedClockOffsetMillis())) {
+        log.saveLineage(lineage.withTrustedClockOffset(offsetMillis));
+      }
+    }
   }
 
   /** Returns whether {@code lineageId} is the last in which the peer {@code nodeId} was normal. */

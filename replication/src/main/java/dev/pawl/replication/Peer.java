@@ -46,6 +46,9 @@ final class Peer {
 
   boolean hasSentClock;
 
+  /** See {@link Peers#resumeClockTrust}. */
+  boolean hasResumedClockVote;
+
   /** The local monotonic time at which {@link #clockOffsetMillis} was measured. */
   long clockReadAtMillis;
 

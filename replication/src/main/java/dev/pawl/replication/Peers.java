@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import org.jspecify.annotations.Nullable;
 import dev.pawl.protocol.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -156,6 +157,32 @@ final class Peers {
     return true;
   }
 
+  /**
+   * Returns the local wall clock minus the monotonic one, or null if it is not trusted. It returns
+   * {@code storedMillis} while that is nearly the same, so that a stored value seldom changes.
+   */
+  @Nullable Long findTrustedClockOffset(Membership membership, @Nullable Long storedMillis) {
+    long offsetMillis = clock.getEpochMillis() - getMonotonicMillis();
+    if (!renewLocalClockTrust(membership, offsetMillis)) {
+      return null;
+    }
+    return storedMillis != null && Math.abs(storedMillis - offsetMillis) <= maxClockSkewMillis / 4
+        ? storedMillis
+        : offsetMillis;
+  }
+
+  /** Gives each peer that has not been heard yet the vote that it had for the previous process. */
+  void resumeClockTrust(List<Integer> nodeIds, long trustedOffsetMillis) {
+    for (int nodeId : nodeIds) {
+      if (nodeId != localNodeId && !get(nodeId).hasSentClock) {
+        Peer peer = get(nodeId);
+        peer.hasResumedClockVote = true;
+        peer.clockOffsetMillis = trustedOffsetMillis;
+        peer.clockVotedAtNanos = scheduler.getNowNanos();
+      }
+    }
+  }
+
   private void renewClockVotes(List<Integer> nodeIds, IntPredicate isVoteValid) {
     for (int nodeId : nodeIds) {
       if (nodeId != localNodeId && isVoteValid.test(nodeId)) {
@@ -176,7 +203,7 @@ final class Peers {
   }
 
   private boolean isClockVoteValid(Peer peer, long localOffsetMillis) {
-    return peer.hasSentClock
+    return (peer.hasSentClock || peer.hasResumedClockVote)
         && TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos() - peer.clockVotedAtNanos)
             <= maxClockSkewMillis
         && isClose(peer.clockOffsetMillis, localOffsetMillis);

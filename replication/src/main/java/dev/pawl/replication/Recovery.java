@@ -70,10 +70,16 @@ final class Recovery {
 
   /** Call it once, when the replica has read its store. */
   void onLoaded() {
-    if (isNormal || log.findLineage() == null) {
+    Lineage lineage = log.findLineage();
+    if (isNormal || lineage == null) {
       return;
     }
     Electorate electorate = log.getMembership().getElectorate();
+    Long clockOffsetMillis = lineage.trustedClockOffsetMillis();
+    if (clockOffsetMillis != null) {
+      group.host.scheduler.readClock();
+      group.host.peers.resumeClockTrust(electorate.getReplicas(), clockOffsetMillis);
+    }
     if (electorate.isVoterOfEachHalf(group.host.nodeId)) {
       proof = new RestartProof(group.host.nodeId, electorate);
       requirePoll(electorate);

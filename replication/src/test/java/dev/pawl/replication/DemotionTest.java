@@ -174,8 +174,10 @@ class DemotionTest {
 
     cluster.network.heal();
     cluster.network.isolate(cluster.getNode(2));
-    cluster.startLoad(20);
-    cluster.runFor(5_000);
+    for (int count = 0; count < 250; count++) {
+      cluster.submit(GROUP, HashChainMachine::write);
+      cluster.runFor(20);
+    }
 
     assertThat(cluster.getChecker(GROUP).getAcknowledgementCount()).isEqualTo(acknowledgementCount);
     cluster.healAndConverge(cluster.getNodes());

@@ -253,29 +253,47 @@ class FailoverTest {
 
   @Test
   void groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode() {
-    checkGroupResumesBesideASkewedClockAndADeadNode(false);
+    checkGroupResumesBesideASkewedClockAndADeadNode(
+        () -> {
+          leader.setPaused(true);
+          cluster.runFor(6_000);
+          leader.setPaused(false);
+        });
+  }
+
+  @Test
+  void groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode() {
+    cluster.hasCatalog = true;
+    checkGroupResumesBesideASkewedClockAndADeadNode(leader::restartProcess);
+  }
+
+  @Test
+  void clockThatHasJumpedDuringAProvenRestartIsNotTrusted() {
+    preferred.kill();
+    leader.killProcess();
+    leader.setClockSkewMillis(7_000);
+
+    leader.start();
+    cluster.runFor(10_000);
+
+    assertThat(leader.isNormal(GROUP)).isTrue();
+    assertThat(leader.getMachine(GROUP).getReplica().isClockTrusted()).isFalse();
   }
 
   @Test
   @ExpectedFailure(value = "core2/07", message = "leader with a trusted clock")
-  void groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode() {
-    checkGroupResumesBesideASkewedClockAndADeadNode(true);
+  void groupResumesAfterItsLeaderRebootsBesideASkewedClockAndADeadNode() {
+    checkGroupResumesBesideASkewedClockAndADeadNode(leader::restart);
   }
 
-  private void checkGroupResumesBesideASkewedClockAndADeadNode(boolean restarts) {
+  private void checkGroupResumesBesideASkewedClockAndADeadNode(Runnable interruptLeader) {
     other.setClockSkewMillis(7_000);
     cluster.runFor(1_000);
     preferred.kill();
     cluster.runFor(10_000);
     assertThat(hasLeaderWithTrustedClock()).isTrue();
 
-    if (restarts) {
-      leader.restart();
-    } else {
-      leader.setPaused(true);
-      cluster.runFor(6_000);
-      leader.setPaused(false);
-    }
+    interruptLeader.run();
     cluster.runFor(60_000);
 
     assertThat(hasLeaderWithTrustedClock()).as("leader with a trusted clock").isTrue();

@@ -18,7 +18,7 @@ class HardStateTest {
   @Test
   void everyFieldSurvivesEncoding() {
     HardState state = new HardState(1L << 60, true, List.of(3, 1), 7, ENTRIES, null);
-    HardState proven = state.withLineage(new Lineage(-8, 9, Map.of(1, -10L, 3, 11L)));
+    HardState proven = state.withLineage(new Lineage(-8, 9, Map.of(1, -10L, 3, 11L), -12L));
 
     assertThat(HardState.decode(state.encode(), false)).isEqualTo(state);
     assertThat(state.encode()[0]).as("the version that release 0.2.0 reads").isEqualTo((byte) 2);

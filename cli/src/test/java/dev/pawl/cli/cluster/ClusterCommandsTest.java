@@ -66,12 +66,21 @@ class ClusterCommandsTest {
   }
 
   @Test
-  void statusNamesOverrideThatUnblocksRecovery() throws IOException {
+  void onlyAPowerLossBesideAMissingNodeNeedsTheOverrideThatTheStatusNames() throws IOException {
     runPawl("cluster up --data-dir DIR --partitions 4" + SMALL_NODES);
     LocalCluster cluster = LocalCluster.open(directory);
+    runPawl("tenant create before-kill --data-dir DIR");
     cluster.killAll();
     cluster.start(1);
     cluster.start(2);
+    waitForStatus("Node 3 at");
+    runPawl("tenant create after-kill --data-dir DIR");
+
+    cluster.killAll();
+    for (int nodeId : List.of(1, 2)) {
+      cluster.deleteRestartMarker(nodeId);
+      cluster.start(nodeId);
+    }
 
     waitForStatus("pawl cluster proceed-without 3");
     runPawl("cluster proceed-without 3 --data-dir DIR");

@@ -4,7 +4,7 @@ import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.replication.Replica;
+import dev.pawl.control.rpc.Route;
 import dev.pawl.storage.Storage;
 import java.util.List;
 
@@ -16,7 +16,7 @@ import java.util.List;
 public final class Reporter {
   private static final long INTERVAL_MILLIS = 500;
 
-  private final CatalogCopy catalogCopy;
+  private final ReportRoutes routes;
   private final PartitionLoops loops;
   private final Storage storage;
   private final PeerMessenger peers;
@@ -24,14 +24,14 @@ public final class Reporter {
   private final String certificateFingerprint;
 
   public Reporter(
-      CatalogCopy catalogCopy,
+      ReportRoutes routes,
       PartitionLoops loops,
       Storage storage,
       PeerMessenger peers,
       Timers timers,
       String certificateFingerprint) {
     this.certificateFingerprint = certificateFingerprint;
-    this.catalogCopy = catalogCopy;
+    this.routes = routes;
     this.loops = loops;
     this.storage = storage;
     this.peers = peers;
@@ -48,9 +48,10 @@ public final class Reporter {
   }
 
   private void sendReport(List<ControlMessage.Report> parts) {
-    if (catalogCopy.getLeaderId() != Replica.NO_NODE) {
+    Route route = routes.pollRoute();
+    if (route != null) {
       peers.send(
-          catalogCopy.getLeaderId(),
+          route,
           new ControlMessage.Report(
               parts.stream().mapToLong(ControlMessage.Report::catalogVersion).min().orElseThrow(),
               parts.stream().flatMap(part -> part.arrivals().stream()).toList(),

@@ -1,5 +1,7 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.control.rpc.RelayedPoll;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
@@ -47,6 +49,7 @@ public final class StatusService {
   private final DiskMarks diskMarks;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
+  private final Timers timers;
   private final Supplier<ProcessUsage> processUsage;
   private final Storage storage;
   private final Clock clock;
@@ -64,6 +67,7 @@ public final class StatusService {
       DiskMarks diskMarks,
       PartitionLoops loops,
       PeerMessenger peers,
+      Timers timers,
       Supplier<ProcessUsage> processUsage,
       Storage storage,
       Clock clock,
@@ -80,6 +84,7 @@ public final class StatusService {
     this.diskMarks = diskMarks;
     this.loops = loops;
     this.peers = peers;
+    this.timers = timers;
     this.processUsage = processUsage;
     this.storage = storage;
     this.clock = clock;
@@ -129,14 +134,13 @@ public final class StatusService {
     } else {
       Catalog catalog =
           catalogCopy.getCatalog().isEmpty() ? createCatalogOfNodes() : catalogCopy.getCatalog();
-      peers.callAll(
+      new RelayedPoll<>(peers, 
           catalog.getNodes().stream().map(NodeRow::getId).toList(),
           new GetNodeStatus(),
-          POLL_TIMEOUT_MILLIS,
           statuses ->
               responder.reply(
                   StatusSummary.summarize(
-                      catalog, membershipCheck.getSettledMembership(), statuses)));
+                      catalog, membershipCheck.getSettledMembership(), statuses))).start(self.id(), timers, POLL_TIMEOUT_MILLIS);
     }
   }
 

@@ -48,6 +48,12 @@ public sealed interface ControlMessage {
       List<TakeoverRequest> takeoverRequests)
       implements ControlMessage {}
 
+  /**
+   * The catalog's leader, which does not hear a node, asks it through {@code relayCount} other nodes to
+   * send its reports through them.
+   */
+  record ReportRequest(int relayCount) implements ControlMessage {}
+
   record Arrival(int partition, long assignmentVersion, boolean isCopyingHistory) {}
 
   record Load(int partition, long intakeBytes) {}

@@ -57,6 +57,8 @@ public final class PeerMessenger {
 
     void onReport(int fromNodeId, ControlMessage.Report report);
 
+    void onReportRequest(Route route, ControlMessage.ReportRequest request);
+
     void onMembershipRequest(int fromNodeId, ControlMessage.MembershipRequest request);
 
     void onMembershipResponse(int fromNodeId, ControlMessage.MembershipResponse response);
@@ -234,7 +236,7 @@ public final class PeerMessenger {
     transport.send(nodeId, frame);
   }
 
-  private void send(Route route, ControlMessage message) {
+  public void send(Route route, ControlMessage message) {
     if (route.relayId() == Replica.NO_NODE || route.relayId() == self.id()) {
       send(route.nodeId(), message);
     } else {
@@ -264,6 +266,8 @@ public final class PeerMessenger {
       case ControlMessage.Reply(byte[] frame) -> onReply(fromNodeId, requireHeader(frame));
       case ControlMessage.Invitation invitation -> handler.onInvitation(invitation);
       case ControlMessage.Report report -> handler.onReport(fromNodeId, report);
+      case ControlMessage.ReportRequest request ->
+          handler.onReportRequest(new Route(fromNodeId, relayId), request);
       case ControlMessage.MembershipRequest request ->
           handler.onMembershipRequest(fromNodeId, request);
       case ControlMessage.MembershipResponse response ->

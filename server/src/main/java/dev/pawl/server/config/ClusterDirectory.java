@@ -129,7 +129,9 @@ public record ClusterDirectory(Path root) {
     }
     int firstNodeId = getNextNodeId();
     Map<Integer, Address> peers = new TreeMap<>();
-    existing.forEach(config -> peers.put(config.nodeId(), config.address()));
+    existing.stream()
+        .filter(config -> !isRemoved(config.nodeId()))
+        .forEach(config -> peers.put(config.nodeId(), config.address()));
     for (int index = 0; index < nodes.size(); index++) {
       Address address = nodes.get(index).address();
       if (peers.containsValue(address)) {
@@ -169,9 +171,7 @@ public record ClusterDirectory(Path root) {
     }
     Files.writeString(root.resolve(LAST_NODE_ID), configs.getLast().nodeId() + "\n");
     Set<Address> addresses = new LinkedHashSet<>(isNew ? List.of() : readCredentials().addresses());
-    peers.entrySet().stream()
-        .filter(peer -> !isRemoved(peer.getKey()))
-        .forEach(peer -> addresses.add(peer.getValue()));
+    addresses.addAll(peers.values());
     if (isNew) {
       writeCredentials(List.copyOf(addresses), first);
     } else {
@@ -188,7 +188,7 @@ public record ClusterDirectory(Path root) {
    */
   public List<Path> addPeersToSoleNode() throws IOException {
     List<Path> changedFiles = new ArrayList<>();
-    List<NodeConfig> configs = readNodeConfigs();
+    List<NodeConfig> configs = readMemberConfigs();
     Map<Integer, Address> peers = new TreeMap<>();
     configs.forEach(config -> peers.put(config.nodeId(), config.address()));
     for (NodeConfig config : configs) {

@@ -1,5 +1,7 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.rpc.Route;
+import dev.pawl.control.node.ReportRoutes;
 import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
@@ -90,6 +92,7 @@ final class ControlLoop implements NodeLoop {
   private final ClockService clockService;
   private final NodeRequestRouter nodeRequests;
   private final ModuleValidator validator;
+  private final ReportRoutes reportRoutes;
   private final Reporter reporter;
   private @Nullable CatalogMachine machine;
   private @Nullable Leadership leadership;
@@ -163,6 +166,7 @@ final class ControlLoop implements NodeLoop {
             diskMarks,
             partitionLoops,
             peers,
+            timers,
             environment::getProcessUsage,
             resources.storage(),
             environment.getClock(),
@@ -194,9 +198,8 @@ final class ControlLoop implements NodeLoop {
                 timers,
                 environment.getClock()),
             new TrafficReader(partitionLoops, environment.getClock()));
-    reporter =
-        new Reporter(
-            catalogCopy,
+    reportRoutes = new ReportRoutes(catalogCopy, host, peers, timers);
+    reporter = new Reporter(reportRoutes,
             partitionLoops,
             resources.storage(),
             peers,
@@ -215,6 +218,7 @@ final class ControlLoop implements NodeLoop {
     formation.start();
     fetcher.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
+    reportRoutes.start();
     reporter.scheduleReport();
     clockService.start();
     diskMarks.start();
@@ -546,6 +550,11 @@ final class ControlLoop implements NodeLoop {
         leadership.controller().onReport(fromNodeId, report);
         leadership.service().onReport(fromNodeId, report);
       }
+    }
+
+    @Override
+    public void onReportRequest(Route route, ControlMessage.ReportRequest request) {
+      reportRoutes.onRequest(route, request);
     }
 
     @Override

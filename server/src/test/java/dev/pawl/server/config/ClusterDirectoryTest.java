@@ -46,6 +46,18 @@ class ClusterDirectoryTest {
   }
 
   @Test
+  void newNodeMayTakeTheAddressOfARemovedOne() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+    Address address = Address.parse("127.0.0.1:7402");
+    directory.removeNodes(List.of(2), Map.of());
+
+    NodeConfig added = directory.addNodes(List.of(createNode(address.toString(), "")), false, Map.of()).getFirst();
+
+    assertThat(added.peers()).containsOnlyKeys(1, 3).containsEntry(3, address);
+    assertThat(directory.readCredentials().addresses()).hasSize(2).contains(address);
+  }
+
+  @Test
   void removalDropsTheAddressOfANodeWhoseFilesAreElsewhere() throws IOException {
     ClusterDirectory directory = createTwoNodes(root);
     Files.delete(directory.getConfigFile(2));

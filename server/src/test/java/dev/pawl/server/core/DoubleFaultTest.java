@@ -1,5 +1,9 @@
 package dev.pawl.server.core;
 
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.ClusterStatus;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.replication.ReplicaStatus;
@@ -12,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node dies during another fault, and every partition continues with no operator. */
+/** Faults that leave every partition a majority, after which it continues with no operator. */
 class DoubleFaultTest {
   private static final int PARTITION_COUNT = 24;
   private static final long RESUMPTION_MILLIS = 5_000;
@@ -100,6 +104,46 @@ class DoubleFaultTest {
     // A new leader counts the silence from its election.
     assertThat(cluster.waitUntil(_ -> true).demotedReplicaCount()).isPositive();
     cluster.waitUntil(status -> status.demotedReplicaCount() == PARTITION_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "6, true", "6, false"})
+  void nodeThatOnlyTheCatalogsLeaderCannotHearIsUpAndKeepsItsReplicas(int nodeCount, boolean isSymmetric) {
+    createCluster(nodeCount);
+    int leaderId = cluster.getCatalogLeaderId();
+    int nodeId = leaderId % nodeCount + 1;
+    List<Set<Integer>> placement = getPlacement(leaderId);
+
+    cluster.cutDirection(nodeId, leaderId);
+    if (isSymmetric) {
+      cluster.cutDirection(leaderId, nodeId);
+    }
+    cluster.events.runFor(60_000);
+
+    ClusterStatus status = cluster.callNode(leaderId, new GetClusterStatus());
+    assertThat(status.members()).allMatch(ClusterStatus.Member::isUp);
+    assertThat(status.leaderIdsByGroup()).doesNotContain(0);
+    assertThat(getPlacement(leaderId)).isEqualTo(placement);
+  }
+
+  @Test
+  void nodeThatOnlyOnePeerHearsIsDownAndIsReplaced() {
+    createCluster(6);
+    int leaderId = cluster.getCatalogLeaderId();
+    int nodeId = leaderId % 6 + 1;
+    int peerId = nodeId % 6 + 1;
+
+    IntStream.rangeClosed(1, 6)
+        .filter(id -> id != peerId && id != nodeId)
+        .forEach(id -> cluster.cutLink(id, nodeId));
+    cluster.events.runFor(60_000);
+
+    assertThat(cluster.callNode(leaderId, new GetClusterStatus()).members().get(nodeId - 1).isUp()).isFalse();
+    assertThat(getPlacement(leaderId).getFirst()).as("the catalog's voters").doesNotContain(nodeId);
+  }
+
+  private List<Set<Integer>> getPlacement(int nodeId) {
+    return cluster.callNode(nodeId, new GetRouting()).replicaIdsByGroup().stream().map(Set::copyOf).toList();
   }
 
   private void createCluster(int nodeCount) {
