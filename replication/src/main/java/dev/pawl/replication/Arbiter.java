@@ -31,7 +31,8 @@ public record Arbiter(
             == HistoryEpochs.getEpochOfTerm(request.term())
         && request.membershipVersion() >= minKnownVersion
         && Set.copyOf(replicaIds)
-            .equals(Set.copyOf(List.of(request.candidateId(), request.partnerId(), request.silentId())))
+            .equals(
+                Set.copyOf(List.of(request.candidateId(), request.partnerId(), request.silentId())))
         && (targetIds.contains(request.candidateId()) || targetIds.contains(request.partnerId()));
   }
 }

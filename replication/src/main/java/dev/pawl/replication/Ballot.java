@@ -1,15 +1,15 @@
 package dev.pawl.replication;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.List;
 import dev.pawl.replication.Message.TakeoverBound;
 import dev.pawl.replication.QuorumRules.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The votes of one pre-vote or election. {@link QuorumRules} says which are a quorum.
@@ -73,10 +73,13 @@ final class Ballot {
     List<Integer> replicaIds = getTakeoverReplicaIds();
     Map<Integer, VoterState> states = getStates(_ -> true);
     if (QuorumRules.coversTakeover(replicaIds, states, _ -> false)
-        || replicaIds.stream().anyMatch(id -> answeredIds.contains(id) && !states.containsKey(id))) {
+        || replicaIds.stream()
+            .anyMatch(id -> answeredIds.contains(id) && !states.containsKey(id))) {
       return List.of();
     }
-    return replicaIds.stream().filter(QuorumRules.matchState(states, VoterState::hasLostData)::test).toList();
+    return replicaIds.stream()
+        .filter(QuorumRules.matchState(states, VoterState::hasLostData)::test)
+        .toList();
   }
 
   void removeVote(int nodeId) {

@@ -56,7 +56,9 @@ final class DemotionRules {
             || group.log.getMembership().voters().stream()
                 .anyMatch(id -> group.host.peers.isStopping(id) && leader.isResponsive(id));
     return hasBeenSilent(
-        leader, voterId, isUrgent ? DELAY_IN_ELECTION_TIMEOUTS : DEFERRED_DELAY_IN_ELECTION_TIMEOUTS);
+        leader,
+        voterId,
+        isUrgent ? DELAY_IN_ELECTION_TIMEOUTS : DEFERRED_DELAY_IN_ELECTION_TIMEOUTS);
   }
 
   private boolean hasBeenSilent(Leader leader, int nodeId, int electionTimeoutCount) {

@@ -181,7 +181,8 @@ final class Election {
     if (response.isGranted() && response.phase() == VotePhase.CONFIRMATION) {
       current.addConfirmation(envelope.senderId(), envelope.senderBootId());
     } else if (response.isGranted()) {
-      current.addVote(envelope.senderId(), envelope.senderBootId(), response.state(), response.bound());
+      current.addVote(
+          envelope.senderId(), envelope.senderBootId(), response.state(), response.bound());
     }
   }
 
@@ -339,7 +340,14 @@ final class Election {
 
   private void respond(Envelope envelope, VoteRequest request, boolean isGranted) {
     VoterState state = group.recovery.getVoterState(request.last());
-    group.reply(envelope, new VoteResponse(request.phase(), envelope.term(), isGranted, state, findBound(state, request.electorate())));
+    group.reply(
+        envelope,
+        new VoteResponse(
+            request.phase(),
+            envelope.term(),
+            isGranted,
+            state,
+            findBound(state, request.electorate())));
   }
 
   private void cancelCampaign() {

@@ -47,7 +47,9 @@ record Electorate(
     return incomingVoters.contains(nodeId) || outgoingVoters.contains(nodeId);
   }
 
-  /** Returns whether a {@link Takeover} may have ended this membership without one of its voters. */
+  /**
+   * Returns whether a {@link Takeover} may have ended this membership without one of its voters.
+   */
   boolean hasHalfOfTwoVoters() {
     return getHalves().anyMatch(half -> half.size() == 2);
   }

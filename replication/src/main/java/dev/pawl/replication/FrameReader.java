@@ -114,8 +114,13 @@ final class FrameReader {
           new VoteRequest(readPhase(), readPosition(), Electorate.readFrom(fields));
       case FrameWriter.VOTE_RESPONSE, FrameWriter.BOUNDED_VOTE_RESPONSE ->
           new VoteResponse(
-              readPhase(), readNonNegative(), fields.readBoolean(), VoterState.readFrom(fields),
-              type == FrameWriter.VOTE_RESPONSE ? null : new Message.TakeoverBound(readNonNegative(), Membership.readNodeIds(fields)));
+              readPhase(),
+              readNonNegative(),
+              fields.readBoolean(),
+              VoterState.readFrom(fields),
+              type == FrameWriter.VOTE_RESPONSE
+                  ? null
+                  : new Message.TakeoverBound(readNonNegative(), Membership.readNodeIds(fields)));
       case FrameWriter.APPEND -> readAppend(term);
       case FrameWriter.APPEND_ACCEPTED ->
           new AppendAccepted(

@@ -145,7 +145,8 @@ final class FrameWriter {
           fields
               .writeByte(LINEAGE_RESPONSE)
               .writeVarint(response.round())
-              .writeLong(response.lineageId()).writeBoolean(response.isWarm());
+              .writeLong(response.lineageId())
+              .writeBoolean(response.isWarm());
       case Message.LineageReset reset -> {
         fields.writeByte(LINEAGE_RESET).writeVarint(reset.nodeId());
         fields.writeLong(reset.bootId()).writeBoolean(reset.isDone());

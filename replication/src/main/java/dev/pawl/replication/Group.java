@@ -1,6 +1,5 @@
 package dev.pawl.replication;
 
-import java.util.stream.Stream;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
@@ -20,6 +19,7 @@ import dev.pawl.replication.Message.VoteResponse;
 import dev.pawl.storage.SnapshotStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -334,7 +334,9 @@ final class Group {
     leaderId = host.nodeId;
     leader = new Leader(this, ballot);
     host.handoverPacer.onElectionWon();
-    reportEvent(ReplicaEvent.ELECTION_WON, ballot.hasCatalogVote() ? "leads with the catalog's vote" : "leads");
+    reportEvent(
+        ReplicaEvent.ELECTION_WON,
+        ballot.hasCatalogVote() ? "leads with the catalog's vote" : "leads");
     recovery.onTarget(createRecoveryTarget());
     recovery.onCaughtUp();
   }

@@ -1,10 +1,10 @@
 package dev.pawl.replication;
 
-import java.util.List;
-import java.util.function.IntFunction;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.Storage;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package dev.pawl.replication;
 
-import org.jspecify.annotations.Nullable;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time for which a replica has been normal without a poll, across proven restarts. Only a hard
@@ -16,10 +16,14 @@ import java.util.function.IntPredicate;
  *     lineage has ended
  * @param id random, and not {@link #NO_ID}
  * @param idsByPeerId the lineages of the peers that this replica can confirm
- * @param trustedClockOffsetMillis the wall clock minus the monotonic one, while a quorum's clocks agree
- *     with it. The monotonic clock outlives a process, as the restart marker does
+ * @param trustedClockOffsetMillis the wall clock minus the monotonic one, while a quorum's clocks
+ *     agree with it. The monotonic clock outlives a process, as the restart marker does
  */
-record Lineage(long continuityId, long id, Map<Integer, Long> idsByPeerId, @Nullable Long trustedClockOffsetMillis) {
+record Lineage(
+    long continuityId,
+    long id,
+    Map<Integer, Long> idsByPeerId,
+    @Nullable Long trustedClockOffsetMillis) {
   static final long NO_ID = 0;
 
   Lineage {

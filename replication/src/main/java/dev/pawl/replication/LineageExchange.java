@@ -1,11 +1,11 @@
 package dev.pawl.replication;
 
-import java.util.Objects;
 import dev.pawl.replication.Message.LineageRequest;
 import dev.pawl.replication.Message.LineageReset;
 import dev.pawl.replication.Message.LineageResponse;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,8 @@ final class LineageExchange {
     Lineage lineage = log.findLineage();
     if (lineage != null) {
       Long offsetMillis =
-          host.peers.findTrustedClockOffset(log.getMembership(), lineage.trustedClockOffsetMillis());
+          host.peers.findTrustedClockOffset(
+              log.getMembership(), lineage.trustedClockOffsetMillis());
       if (!Objects.equals(offsetMillis, lineage.trustedClockOffsetMillis())) {
         log.saveLineage(lineage.withTrustedClockOffset(offsetMillis));
       }

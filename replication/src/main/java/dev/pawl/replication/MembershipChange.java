@@ -1,8 +1,8 @@
 package dev.pawl.replication;
 
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,7 @@ final class MembershipChange {
       Membership next =
           findPromotion(current)
               .or(() -> findDemotion(current))
-              .orElseGet(() -> findNextStep(current, group.findTargetMembership()));
+              .orElse(findNextStep(current, group.findTargetMembership()));
       if (next.equals(current)) {
         unconfirmedStep = null;
       } else if (!next.isJoint() || pollConfirmation(next)) {
@@ -79,9 +79,9 @@ final class MembershipChange {
   }
 
   /**
-   * Returns whether a quorum of {@code joint} has answered since that step became due. A voter counts
-   * as responsive for an election timeout after its death, and a joint membership that needs it would
-   * stop the group permanently.
+   * Returns whether a quorum of {@code joint} has answered since that step became due. A voter
+   * counts as responsive for an election timeout after its death, and a joint membership that needs
+   * it would stop the group permanently.
    */
   private boolean pollConfirmation(Membership joint) {
     if (!joint.equals(unconfirmedStep)) {
@@ -100,7 +100,8 @@ final class MembershipChange {
     List<Integer> promotedIds = current.demoted().stream().filter(next::isVoter).toList();
     if (!demotedIds.isEmpty()) {
       String reason = isSilent(demotedIds.getFirst()) ? "silent" : "stopping";
-      group.reportEvent(ReplicaEvent.VOTERS_DEMOTED, "demotes the " + reason + " nodes " + demotedIds);
+      group.reportEvent(
+          ReplicaEvent.VOTERS_DEMOTED, "demotes the " + reason + " nodes " + demotedIds);
     } else if (!promotedIds.isEmpty()) {
       group.reportEvent(ReplicaEvent.VOTERS_PROMOTED, "promotes nodes " + promotedIds);
     }
@@ -127,7 +128,12 @@ final class MembershipChange {
         current.voters().stream().allMatch(id -> isAbsent(id) || leader.isWarm(id));
     List<Integer> absentIds =
         current.voters().stream()
-            .filter(id -> group.demotionRules.isDue(leader, id) || (!group.demotionRules.isDeferred(id) && hasBeenStopping(id) && areOthersWarm))
+            .filter(
+                id ->
+                    group.demotionRules.isDue(leader, id)
+                        || (!group.demotionRules.isDeferred(id)
+                            && hasBeenStopping(id)
+                            && areOthersWarm))
             .filter(group.demotionRules::mayDemote)
             .sorted(Comparator.comparing(leader::isResponsive))
             .limit(group.demotionRules.getMaxDemotionCount(current))

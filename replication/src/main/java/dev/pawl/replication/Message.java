@@ -86,12 +86,17 @@ sealed interface Message {
 
   record VoteRequest(VotePhase phase, LogPosition last, Electorate electorate) implements Message {}
 
-  record VoteResponse(VotePhase phase, long requestTerm, boolean isGranted, VoterState state, @Nullable TakeoverBound bound)
+  record VoteResponse(
+      VotePhase phase,
+      long requestTerm,
+      boolean isGranted,
+      VoterState state,
+      @Nullable TakeoverBound bound)
       implements Message {}
 
   /**
-   * What a recovering voter knows of the last {@link Takeover}: a candidate whose last entry precedes
-   * {@code term} may lack entries that two of {@code replicaIds} have committed.
+   * What a recovering voter knows of the last {@link Takeover}: a candidate whose last entry
+   * precedes {@code term} may lack entries that two of {@code replicaIds} have committed.
    */
   record TakeoverBound(long term, List<Integer> replicaIds) {}
 

@@ -1,6 +1,5 @@
 package dev.pawl.replication;
 
-import org.jspecify.annotations.Nullable;
 import dev.pawl.protocol.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A host's peers: batches the messages to each into frames, and tracks their health. */
 final class Peers {

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  *       most one is flagged. If the catalog may have lost a takeover, they all answer a poll too.
  * </ol>
  *
- * <p>An {@link OperatorOverride} waives rules 1, 3 and 4 for the nodes that are down, and rule 2 for
- * those whose data it gives up. The group then continues in the override's history epoch.
+ * <p>An {@link OperatorOverride} waives rules 1, 3 and 4 for the nodes that are down, and rule 2
+ * for those whose data it gives up. The group then continues in the override's history epoch.
  */
 final class QuorumRules {
   /** Whether some voters suffice. */
@@ -93,14 +93,19 @@ final class QuorumRules {
 
   /** Returns the replicas that a restart quorum needs. */
   List<Integer> getRequiredVoterIds(Electorate electorate) {
-    return (group.takeover.mayBeLost(electorate) ? electorate.getReplicas() : electorate.getVoters())
+    return (group.takeover.mayBeLost(electorate)
+            ? electorate.getReplicas()
+            : electorate.getVoters())
         .stream().filter(id -> !isExcluded(id)).toList();
   }
 
   /** Returns the nodes that a candidate asks. */
   List<Integer> getAskedNodeIds(Electorate electorate) {
     Message.TakeoverBound bound = group.takeover.findBound(electorate);
-    return Stream.of(getConsultedNodeIds(electorate), electorate.demoted(), bound == null ? List.<Integer>of() : bound.replicaIds())
+    return Stream.of(
+            getConsultedNodeIds(electorate),
+            electorate.demoted(),
+            bound == null ? List.<Integer>of() : bound.replicaIds())
         .flatMap(List::stream)
         .distinct()
         .toList();
@@ -134,7 +139,8 @@ final class QuorumRules {
   /** Judges the answers to a term poll, this replica's own among them, by node id. */
   Verdict judgePoll(Electorate electorate, Map<Integer, VoterState> states) {
     if (electorate.hasRestartQuorum(states::containsKey)
-        && (!group.takeover.mayBeLost(electorate) || states.keySet().containsAll(electorate.demoted()))
+        && (!group.takeover.mayBeLost(electorate)
+            || states.keySet().containsAll(electorate.demoted()))
         && coversCommittedEntries(electorate, states, _ -> false)) {
       return Verdict.SUFFICIENT;
     }
@@ -150,7 +156,8 @@ final class QuorumRules {
    *
    * @param takeoverIds the replicas of a takeover that the candidate's log precedes, or none
    */
-  Verdict judgeElection(Electorate electorate, Map<Integer, VoterState> states, List<Integer> takeoverIds) {
+  Verdict judgeElection(
+      Electorate electorate, Map<Integer, VoterState> states, List<Integer> takeoverIds) {
     boolean isSubstitute = isSubstitute(electorate);
     if (!isSubstitute && electorate.hasMajority(matchState(states, VoterState::isNormal))) {
       return Verdict.SUFFICIENT;
@@ -230,7 +237,8 @@ final class QuorumRules {
   }
 
   /** Returns whether all of {@code replicaIds} but one have voted unflagged, or are waived. */
-  static boolean coversTakeover(List<Integer> replicaIds, Map<Integer, VoterState> states, IntPredicate isWaived) {
+  static boolean coversTakeover(
+      List<Integer> replicaIds, Map<Integer, VoterState> states, IntPredicate isWaived) {
     IntPredicate isCovered = matchState(states, state -> !state.hasLostData()).or(isWaived);
     return replicaIds.stream().filter(id -> !isCovered.test(id)).count() <= 1;
   }
@@ -276,8 +284,7 @@ final class QuorumRules {
         .toList();
   }
 
-  static IntPredicate matchState(
-      Map<Integer, VoterState> states, Predicate<VoterState> predicate) {
+  static IntPredicate matchState(Map<Integer, VoterState> states, Predicate<VoterState> predicate) {
     return nodeId -> {
       VoterState state = states.get(nodeId);
       return state != null && predicate.test(state);

@@ -1,8 +1,5 @@
 package dev.pawl.replication;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.IntFunction;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.Storage;
 import java.util.Collection;
@@ -11,7 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas of one event loop, which is the only thread that calls this object, apart from
@@ -263,7 +263,9 @@ public final class ReplicaHost {
     beginEvent();
     context.peers.markStopping();
     groupsById.values().forEach(Group::activate);
-    return groupsById.values().stream().map(group -> group.plannedStop.prepare()).reduce(true, Boolean::logicalAnd);
+    return groupsById.values().stream()
+        .map(group -> group.plannedStop.prepare())
+        .reduce(true, Boolean::logicalAnd);
   }
 
   /**

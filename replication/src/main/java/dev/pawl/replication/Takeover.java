@@ -71,7 +71,9 @@ final class Takeover {
     unansweredPreVoteCount = Math.min(unansweredPreVoteCount + 1, MIN_UNANSWERED_PRE_VOTE_COUNT);
   }
 
-  /** Call it for any answer to a request for a vote, and when {@code nodeId} leads or is about to. */
+  /**
+   * Call it for any answer to a request for a vote, and when {@code nodeId} leads or is about to.
+   */
   void onAnswer(int nodeId) {
     if (log.getMembership().demoted().contains(nodeId)) {
       partnerAnswerNanos = host.getNowNanos();
@@ -154,7 +156,8 @@ final class Takeover {
       return null;
     }
     long term = mayBeLost(electorate) ? Long.MAX_VALUE : arbiter.lastVote().term();
-    List<Integer> replicaIds = mayBeLost(electorate) ? electorate.getReplicas() : arbiter.replicaIds();
+    List<Integer> replicaIds =
+        mayBeLost(electorate) ? electorate.getReplicas() : arbiter.replicaIds();
     return term == 0 ? null : new TakeoverBound(term, replicaIds);
   }
 

@@ -42,7 +42,12 @@ class FrameTest {
           new VoteRequest(VotePhase.CONFIRMATION, POSITION, ELECTORATE),
           new VoteResponse(
               VotePhase.PRE_VOTE, 4, true, new VoterState(false, true, true, false, 0), null),
-          new VoteResponse(VotePhase.VOTE, 4, true, new VoterState(false, true, true, false, 0), new Message.TakeoverBound(Long.MAX_VALUE, List.of(1, 2, 5))),
+          new VoteResponse(
+              VotePhase.VOTE,
+              4,
+              true,
+              new VoterState(false, true, true, false, 0),
+              new Message.TakeoverBound(Long.MAX_VALUE, List.of(1, 2, 5))),
           new Append(
               5,
               POSITION,

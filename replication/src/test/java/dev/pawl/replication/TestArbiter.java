@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
 
-/** The catalog's votes: a register that never fails, and that each node reads when it is told to. */
+/**
+ * The catalog's votes: a register that never fails, and that each node reads when it is told to.
+ */
 final class TestArbiter {
   private final IntFunction<TestPlacement> placements;
   private final Map<Integer, CatalogVote> votesByGroupId = new HashMap<>();

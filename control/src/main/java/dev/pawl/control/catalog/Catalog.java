@@ -1,7 +1,5 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.replication.CatalogVote;
-import dev.pawl.control.catalog.Row.TakeoverRow;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
@@ -21,6 +19,7 @@ import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.catalog.Row.RevocationsRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
+import dev.pawl.control.catalog.Row.TakeoverRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.protocol.Bytes;
@@ -35,6 +34,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.replication.CatalogVote;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

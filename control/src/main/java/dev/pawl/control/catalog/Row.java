@@ -1,6 +1,5 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.replication.CatalogVote;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ClusterFeature;
@@ -16,6 +15,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.replication.CatalogVote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.control.catalog.Row.TakeoverRow;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
@@ -17,6 +16,7 @@ import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.catalog.Row.RevocationsRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
+import dev.pawl.control.catalog.Row.TakeoverRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.protocol.Bytes;

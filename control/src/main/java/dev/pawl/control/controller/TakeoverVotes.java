@@ -23,8 +23,8 @@ public final class TakeoverVotes {
   private TakeoverVotes() {}
 
   /**
-   * Returns the nodes that leaders demote late. While one is absent, the catalog may not survive the
-   * further fault after which a takeover would undo that demotion.
+   * Returns the nodes that leaders demote late. While one is absent, the catalog may not survive
+   * the further fault after which a takeover would undo that demotion.
    */
   public static List<Integer> getLateDemotionIds(Catalog catalog) {
     if (!catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {

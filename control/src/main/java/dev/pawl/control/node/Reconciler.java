@@ -1,9 +1,9 @@
 package dev.pawl.control.node;
 
-import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
@@ -205,7 +205,8 @@ public final class Reconciler {
         reportedLateness,
         config.maxClusterVersion(),
         hasUncheckedLoss,
-        "", host.pollTakeoverRequests());
+        "",
+        host.pollTakeoverRequests());
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */

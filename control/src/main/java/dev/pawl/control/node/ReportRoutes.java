@@ -16,9 +16,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the controller from taking a node for dead that only the catalog's leader cannot hear, on the
- * control loop. That leader asks such a node through a few others. If most of those requests arrive,
- * the node sends its reports through them in turn.
+ * Keeps the controller from taking a node for dead that only the catalog's leader cannot hear, on
+ * the control loop. That leader asks such a node through a few others. If most of those requests
+ * arrive, the node sends its reports through them in turn.
  */
 public final class ReportRoutes {
   private static final long REQUEST_INTERVAL_MILLIS = 500;
@@ -67,7 +67,10 @@ public final class ReportRoutes {
     }
     List<Follower> followers = catalogHost.getStatus(Frames.CATALOG_GROUP).followers();
     List<Follower> relays =
-        followers.stream().filter(Follower::isResponsive).limit(RelayedPoll.MAX_RELAY_COUNT).toList();
+        followers.stream()
+            .filter(Follower::isResponsive)
+            .limit(RelayedPoll.MAX_RELAY_COUNT)
+            .toList();
     for (Follower silent : followers.stream().filter(it -> !it.isResponsive()).toList()) {
       for (Follower relay : relays) {
         peers.send(new Route(silent.nodeId(), relay.nodeId()), new ReportRequest(relays.size()));

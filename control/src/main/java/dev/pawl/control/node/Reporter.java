@@ -3,8 +3,8 @@ package dev.pawl.control.node;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.control.rpc.PeerMessenger;
-import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.rpc.Route;
+import dev.pawl.control.rpc.Timers;
 import dev.pawl.storage.Storage;
 import java.util.List;
 
@@ -62,7 +62,8 @@ public final class Reporter {
                   .reduce(Lateness.NONE, Lateness::plus),
               parts.getFirst().maxClusterVersion(),
               parts.stream().anyMatch(ControlMessage.Report::hasUncheckedLoss),
-              certificateFingerprint, parts.stream().flatMap(part -> part.takeoverRequests().stream()).toList()));
+              certificateFingerprint,
+              parts.stream().flatMap(part -> part.takeoverRequests().stream()).toList()));
     }
     scheduleReport();
   }

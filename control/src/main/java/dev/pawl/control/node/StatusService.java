@@ -1,7 +1,5 @@
 package dev.pawl.control.node;
 
-import dev.pawl.control.rpc.Timers;
-import dev.pawl.control.rpc.RelayedPoll;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
@@ -10,7 +8,9 @@ import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.RelayedPoll;
 import dev.pawl.control.rpc.Responder;
+import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
@@ -134,13 +134,15 @@ public final class StatusService {
     } else {
       Catalog catalog =
           catalogCopy.getCatalog().isEmpty() ? createCatalogOfNodes() : catalogCopy.getCatalog();
-      new RelayedPoll<>(peers, 
-          catalog.getNodes().stream().map(NodeRow::getId).toList(),
-          new GetNodeStatus(),
-          statuses ->
-              responder.reply(
-                  StatusSummary.summarize(
-                      catalog, membershipCheck.getSettledMembership(), statuses))).start(self.id(), timers, POLL_TIMEOUT_MILLIS);
+      new RelayedPoll<>(
+              peers,
+              catalog.getNodes().stream().map(NodeRow::getId).toList(),
+              new GetNodeStatus(),
+              statuses ->
+                  responder.reply(
+                      StatusSummary.summarize(
+                          catalog, membershipCheck.getSettledMembership(), statuses)))
+          .start(self.id(), timers, POLL_TIMEOUT_MILLIS);
     }
   }
 

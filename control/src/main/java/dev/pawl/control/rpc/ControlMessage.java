@@ -1,9 +1,9 @@
 package dev.pawl.control.rpc;
 
-import dev.pawl.replication.TakeoverRequest;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus.DiskMark;
 import dev.pawl.replication.SettledMembership;
+import dev.pawl.replication.TakeoverRequest;
 import java.util.List;
 
 /** A message between the control loops of two nodes. Any may be lost, repeated or reordered. */
@@ -49,8 +49,8 @@ public sealed interface ControlMessage {
       implements ControlMessage {}
 
   /**
-   * The catalog's leader, which does not hear a node, asks it through {@code relayCount} other nodes to
-   * send its reports through them.
+   * The catalog's leader, which does not hear a node, asks it through {@code relayCount} other
+   * nodes to send its reports through them.
    */
   record ReportRequest(int relayCount) implements ControlMessage {}
 

@@ -2,15 +2,15 @@ package dev.pawl.control.rpc;
 
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Like {@link PeerMessenger#callAll}, but one cut link does not hide a node. One that is slow to answer
- * is also called through a few that have answered, and counts if most of those reach it.
+ * Like {@link PeerMessenger#callAll}, but one cut link does not hide a node. One that is slow to
+ * answer is also called through a few that have answered, and counts if most of those reach it.
  */
 public final class RelayedPoll<R extends Record> {
   public static final int MAX_RELAY_COUNT = 3;
@@ -20,7 +20,6 @@ public final class RelayedPoll<R extends Record> {
   private final NodeRequest<R> request;
   private final Consumer<Map<Integer, R>> onDone;
   private final Map<Integer, R> replies = new TreeMap<>();
-  private final Map<Integer, Integer> relayedCountsByNode = new HashMap<>();
   private boolean isDone;
 
   public RelayedPoll(
@@ -40,7 +39,13 @@ public final class RelayedPoll<R extends Record> {
 
   public void start(int localNodeId, Timers timers, long timeoutMillis) {
     for (int nodeId : nodeIds) {
-      peers.call(nodeId, Frames.NO_GROUP, request, timeoutMillis, reply -> addReply(nodeId, reply), _ -> {});
+      peers.call(
+          nodeId,
+          Frames.NO_GROUP,
+          request,
+          timeoutMillis,
+          reply -> addReply(nodeId, reply),
+          _ -> {});
     }
     timers.schedule(timeoutMillis / 2, () -> callThroughRelays(localNodeId, timeoutMillis / 2));
     timers.schedule(timeoutMillis, this::finish);
@@ -50,14 +55,16 @@ public final class RelayedPoll<R extends Record> {
     List<Integer> relayIds =
         replies.keySet().stream().filter(id -> id != localNodeId).limit(MAX_RELAY_COUNT).toList();
     for (int nodeId : nodeIds.stream().filter(id -> !replies.containsKey(id)).toList()) {
+      AtomicInteger relayedCount = new AtomicInteger();
       Consumer<R> onReply =
           reply -> {
-            if (isMajority(relayedCountsByNode.merge(nodeId, 1, Integer::sum), relayIds.size())) {
+            if (isMajority(relayedCount.incrementAndGet(), relayIds.size())) {
               addReply(nodeId, reply);
             }
           };
       for (int relayId : relayIds) {
-        peers.call(new Route(nodeId, relayId), Frames.NO_GROUP, request, timeoutMillis, onReply, _ -> {});
+        peers.call(
+            new Route(nodeId, relayId), Frames.NO_GROUP, request, timeoutMillis, onReply, _ -> {});
       }
     }
   }

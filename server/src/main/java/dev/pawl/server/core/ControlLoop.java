@@ -1,8 +1,5 @@
 package dev.pawl.server.core;
 
-import dev.pawl.control.rpc.Route;
-import dev.pawl.control.node.ReportRoutes;
-import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
@@ -13,6 +10,7 @@ import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.controller.Controller;
+import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.node.AddressProposals;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogFetcher;
@@ -27,6 +25,7 @@ import dev.pawl.control.node.MembershipCheck;
 import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.OverrideStore;
 import dev.pawl.control.node.ReplicaEventLog;
+import dev.pawl.control.node.ReportRoutes;
 import dev.pawl.control.node.Reporter;
 import dev.pawl.control.node.StatusService;
 import dev.pawl.control.node.StopCoordinator;
@@ -35,6 +34,7 @@ import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
+import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.CatalogService;
 import dev.pawl.control.service.ModuleValidator;
@@ -199,7 +199,9 @@ final class ControlLoop implements NodeLoop {
                 environment.getClock()),
             new TrafficReader(partitionLoops, environment.getClock()));
     reportRoutes = new ReportRoutes(catalogCopy, host, peers, timers);
-    reporter = new Reporter(reportRoutes,
+    reporter =
+        new Reporter(
+            reportRoutes,
             partitionLoops,
             resources.storage(),
             peers,

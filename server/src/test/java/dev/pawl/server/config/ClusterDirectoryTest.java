@@ -51,7 +51,8 @@ class ClusterDirectoryTest {
     Address address = Address.parse("127.0.0.1:7402");
     directory.removeNodes(List.of(2), Map.of());
 
-    NodeConfig added = directory.addNodes(List.of(createNode(address.toString(), "")), false, Map.of()).getFirst();
+    NodeConfig added =
+        directory.addNodes(List.of(createNode(address.toString(), "")), false, Map.of()).getFirst();
 
     assertThat(added.peers()).containsOnlyKeys(1, 3).containsEntry(3, address);
     assertThat(directory.readCredentials().addresses()).hasSize(2).contains(address);

@@ -197,7 +197,9 @@ class AvailabilityTest {
       cluster.events.runFor(8_000);
 
       ClusterStatus status = cluster.waitUntil(_ -> true);
-      assertThat(status.leaderIdsByGroup()).as("after a death at %d ms", elapsedMillis).doesNotContain(0);
+      assertThat(status.leaderIdsByGroup())
+          .as("after a death at %d ms", elapsedMillis)
+          .doesNotContain(0);
       // A new replica's poll waits for the dead node until that is demoted.
       cluster.events.runFor(clusterVersion == 3 ? 0 : 40_000);
       assertThat(cluster.waitUntil(_ -> true).blockers())

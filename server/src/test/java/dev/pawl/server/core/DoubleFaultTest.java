@@ -1,15 +1,15 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.NodeRequest.GetRouting;
-import dev.pawl.protocol.NodeRequest.GetClusterStatus;
-import dev.pawl.protocol.ClusterStatus;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
-import dev.pawl.protocol.NodeRequest.InitCluster;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,7 +108,8 @@ class DoubleFaultTest {
 
   @ParameterizedTest
   @CsvSource({"4, true", "6, true", "6, false"})
-  void nodeThatOnlyTheCatalogsLeaderCannotHearIsUpAndKeepsItsReplicas(int nodeCount, boolean isSymmetric) {
+  void nodeThatOnlyTheCatalogsLeaderCannotHearIsUpAndKeepsItsReplicas(
+      int nodeCount, boolean isSymmetric) {
     createCluster(nodeCount);
     int leaderId = cluster.getCatalogLeaderId();
     int nodeId = leaderId % nodeCount + 1;
@@ -138,12 +139,15 @@ class DoubleFaultTest {
         .forEach(id -> cluster.cutLink(id, nodeId));
     cluster.events.runFor(60_000);
 
-    assertThat(cluster.callNode(leaderId, new GetClusterStatus()).members().get(nodeId - 1).isUp()).isFalse();
+    assertThat(cluster.callNode(leaderId, new GetClusterStatus()).members().get(nodeId - 1).isUp())
+        .isFalse();
     assertThat(getPlacement(leaderId).getFirst()).as("the catalog's voters").doesNotContain(nodeId);
   }
 
   private List<Set<Integer>> getPlacement(int nodeId) {
-    return cluster.callNode(nodeId, new GetRouting()).replicaIdsByGroup().stream().map(Set::copyOf).toList();
+    return cluster.callNode(nodeId, new GetRouting()).replicaIdsByGroup().stream()
+        .map(Set::copyOf)
+        .toList();
   }
 
   private void createCluster(int nodeCount) {
@@ -151,7 +155,8 @@ class DoubleFaultTest {
     nodeIds.forEach(id -> cluster.zonesByNode.put(id, nodeCount < 6 ? "" : "zone-" + id % 3));
     nodeIds.forEach(cluster::start);
     cluster.callNode(
-        1, new InitCluster(nodeIds.stream().map(cluster::getSpecWithZone).toList(), PARTITION_COUNT));
+        1,
+        new InitCluster(nodeIds.stream().map(cluster::getSpecWithZone).toList(), PARTITION_COUNT));
     cluster.waitUntilHealthy();
     stream =
         new TestStream(
@@ -183,7 +188,8 @@ class DoubleFaultTest {
         .allSatisfy(
             groupId ->
                 assertThat(replicas.stream().filter(it -> it.groupId() == groupId))
-                    .anyMatch(it -> it.role() == Role.LEADER && it.commitIndex() == it.lastIndex()));
+                    .anyMatch(
+                        it -> it.role() == Role.LEADER && it.commitIndex() == it.lastIndex()));
     // The sender does not follow the handovers of repairs.
     cluster.events.runFor(60_000);
     assertThat(stream.sendMessages(0, KEYS, "second")).isEqualTo(KEYS.size());

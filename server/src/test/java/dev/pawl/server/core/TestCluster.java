@@ -1,6 +1,5 @@
 package dev.pawl.server.core;
 
-import dev.pawl.replication.ReplicaStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.TokenSecrets;
+import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.storage.simulated.SimulatedDisk;

@@ -121,13 +121,16 @@ final class FaultInjector {
         "fault " + number + ": " + fault + (fault == Fault.KILL_ALL ? "" : ", node " + nodeId));
     switch (fault) {
       case KILL_ONE, KILL_CATALOG_LEADER -> {
-        cluster.kill(nodeId);
+        killNode(nodeId);
         sleepUpTo(3_000);
         cluster.start(nodeId);
       }
       case KILL_ALL_BUT_ONE -> killOtherNodes(nodeId);
       case KILL_ALL -> {
         cluster.killAll();
+        for (int killedId : cluster.getNodeIds()) {
+          killNode(killedId);
+        }
         cluster.startAll();
       }
       case PAUSE -> pauseNode(nodeId, drawDuration(6_000));
@@ -146,6 +149,14 @@ final class FaultInjector {
     }
   }
 
+  /** Half of the kills also delete the restart marker, as a reboot does. */
+  private void killNode(int nodeId) throws IOException {
+    cluster.kill(nodeId);
+    if (random.nextBoolean()) {
+      cluster.deleteRestartMarker(nodeId);
+    }
+  }
+
   private void pauseNode(int nodeId, Duration pauseTime) throws IOException, InterruptedException {
     cluster.pause(nodeId);
     Thread.sleep(pauseTime);
@@ -153,7 +164,7 @@ final class FaultInjector {
   }
 
   private void wipeDisk(int nodeId) throws IOException {
-    cluster.kill(nodeId);
+    killNode(nodeId);
     cluster.wipe(nodeId);
     damagedFiles.removeIf(file -> file.startsWith(cluster.getDataDirectory(nodeId)));
     startAndWait(nodeId);
@@ -168,7 +179,7 @@ final class FaultInjector {
     long quarantineCount = countQuarantines(nodeId);
     var files = new FileDamage(cluster.getDataDirectory(nodeId), random);
     sleepUpTo(1_000);
-    cluster.kill(nodeId);
+    killNode(nodeId);
     damagedFiles.add(damage.apply(files));
     cluster.start(nodeId);
 
@@ -196,7 +207,7 @@ final class FaultInjector {
   private void killOtherNodes(int survivorId) throws IOException, InterruptedException {
     for (int nodeId : cluster.getNodeIds()) {
       if (nodeId != survivorId) {
-        cluster.kill(nodeId);
+        killNode(nodeId);
       }
     }
     history.beginOutage();
@@ -207,11 +218,11 @@ final class FaultInjector {
 
   private void restoreOldDisk(int nodeId) throws IOException, InterruptedException {
     Path copyDirectory = cluster.getDirectory().resolve("old-disk");
-    cluster.kill(nodeId);
+    killNode(nodeId);
     cluster.copyData(nodeId, copyDirectory);
     startAndWait(nodeId);
     sleepUpTo(2_000);
-    cluster.kill(nodeId);
+    killNode(nodeId);
     cluster.restoreData(nodeId, copyDirectory);
     startAndWait(nodeId);
   }

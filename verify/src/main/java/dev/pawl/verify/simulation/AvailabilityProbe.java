@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import java.util.stream.IntStream;
 import dev.pawl.verify.simulation.Network.Route;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,10 +8,11 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * Lets one node of a settled cluster die, while one or two others suffer a passing fault. Once those
- * have ended, each group must commit, unless {@link AvailabilityRules} excuses it.
+ * Lets one node of a settled cluster die, while one or two others suffer a passing fault. Once
+ * those have ended, each group must commit, unless {@link AvailabilityRules} excuses it.
  */
 final class AvailabilityProbe {
   private static final long RESUMPTION_MILLIS = 5_000;
@@ -46,7 +46,9 @@ final class AvailabilityProbe {
     timeoutMillis = cluster.getScenario().replication().electionTimeoutMillis();
   }
 
-  /** An operator who overrides every wait, or damage that is found late, would decide the result. */
+  /**
+   * An operator who overrides every wait, or damage that is found late, would decide the result.
+   */
   void checkAvailability() {
     if (cluster.getScenario().usesOverride()
         || cluster.getMachines().stream().anyMatch(Machine::hasFlippedBit)) {
@@ -70,7 +72,9 @@ final class AvailabilityProbe {
 
     // By then, a leader that has lost its quorum knows it.
     environment.runFor(2 * timeoutMillis);
-    List<Integer> stoppedIds = new ArrayList<>(IntStream.rangeClosed(0, cluster.getScenario().partitionCount()).boxed().toList());
+    List<Integer> stoppedIds =
+        new ArrayList<>(
+            IntStream.rangeClosed(0, cluster.getScenario().partitionCount()).boxed().toList());
     for (long millis = 2 * timeoutMillis;
         millis < RESUMPTION_MILLIS && !stoppedIds.isEmpty();
         millis += POLL_INTERVAL_MILLIS) {
@@ -102,7 +106,8 @@ final class AvailabilityProbe {
         scheduleStep(drawMillis(), process::resume);
       }
       case ISOLATION -> {
-        List<Route> routes = cluster.getNetwork().getRoutes(List.of(machine), cluster.getMachines(), true);
+        List<Route> routes =
+            cluster.getNetwork().getRoutes(List.of(machine), cluster.getMachines(), true);
         routes.forEach(cluster.getNetwork()::block);
         scheduleStep(drawMillis(), () -> routes.forEach(cluster.getNetwork()::unblock));
       }
@@ -132,6 +137,7 @@ final class AvailabilityProbe {
 
   private void waitUntilSettled() {
     long startNanos = environment.getNowNanos();
-    waitUntil.accept(() -> operator.hasSettledSince(startNanos), () -> "the cluster has not settled");
+    waitUntil.accept(
+        () -> operator.hasSettledSince(startNanos), () -> "the cluster has not settled");
   }
 }

@@ -16,9 +16,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The cases in which a group may wait for a dead node, although all others run and reach one another.
- * They are those of "What still needs an operator" in docs/replication.md. Whether a restart should
- * have been proven follows from what was done to its machine, not from what the node says.
+ * The cases in which a group may wait for a dead node, although all others run and reach one
+ * another. They are those of "What still needs an operator" in docs/replication.md. Whether a
+ * restart should have been proven follows from what was done to its machine, not from what the node
+ * says.
  */
 final class AvailabilityRules {
   /** Allows for a sync, and for the interval at which replicas are inspected. */
@@ -48,7 +49,8 @@ final class AvailabilityRules {
     long roundTripNanos =
         Environment.toNanos(MIN_ROUND_TRIP_MILLIS) + 10 * cluster.getScenario().networkDelayNanos();
     boolean isQuiet = environment.getNowNanos() - cluster.getLastChangeNanos() > roundTripNanos;
-    for (ReplicaStatus status : Objects.requireNonNull(machine.findProcess()).getReplicaStatuses()) {
+    for (ReplicaStatus status :
+        Objects.requireNonNull(machine.findProcess()).getReplicaStatuses()) {
       ReplicaId id = new ReplicaId(machine.getId(), status.groupId());
       if (!losesPower
           && isQuiet
@@ -72,7 +74,9 @@ final class AvailabilityRules {
               List<Integer> voterIds = leader.membership().voters();
               long followerCount =
                   leader.followers().stream()
-                      .filter(it -> it.isNormal() && it.isResponsive() && voterIds.contains(it.nodeId()))
+                      .filter(
+                          it ->
+                              it.isNormal() && it.isResponsive() && voterIds.contains(it.nodeId()))
                       .count();
               return 2 * (followerCount + 1) > voterIds.size();
             });

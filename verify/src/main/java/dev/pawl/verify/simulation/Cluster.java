@@ -115,7 +115,8 @@ final class Cluster {
         for (ReplicaStatus status : process.getReplicaStatuses()) {
           process.traceReplica(status);
           List<Object> state = List.of(status.isRecovering(), status.membership());
-          if (!state.equals(statesByReplica.put(List.of(machine.getId(), status.groupId()), state))) {
+          if (!state.equals(
+              statesByReplica.put(List.of(machine.getId(), status.groupId()), state))) {
             lastChangeNanos = environment.getNowNanos();
           }
           GroupLog log = durability.getLog(machine.getId(), status.groupId());

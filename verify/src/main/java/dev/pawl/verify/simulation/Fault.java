@@ -22,8 +22,8 @@ enum Fault {
    */
   STALE_MARKER,
   /**
-   * Cuts a node off until it is demoted, and then another, so that the third takes over. That one may
-   * then return to an older disk, and reach only the second.
+   * Cuts a node off until it is demoted, and then another, so that the third takes over. That one
+   * may then return to an older disk, and reach only the second.
    */
   ISOLATE_TWO_IN_TURN,
   PAUSE,

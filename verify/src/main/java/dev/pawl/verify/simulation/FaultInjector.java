@@ -306,10 +306,12 @@ final class FaultInjector {
             .filter(it -> it.membership().voters().size() == Scenario.REPLICA_COUNT)
             .toList();
     if (leaders.isEmpty()
-        || environment.getNowNanos() + Environment.toNanos(demotionMillis + takeoverMillis) >= endNanos) {
+        || environment.getNowNanos() + Environment.toNanos(demotionMillis + takeoverMillis)
+            >= endNanos) {
       return;
     }
-    List<Integer> voterIds = new ArrayList<>(environment.drawElement(leaders).membership().voters());
+    List<Integer> voterIds =
+        new ArrayList<>(environment.drawElement(leaders).membership().voters());
     Collections.shuffle(voterIds, environment.getRandom());
     Machine demoted = cluster.getMachine(voterIds.get(0));
     Machine silent = cluster.getMachine(voterIds.get(1));
@@ -463,7 +465,8 @@ final class FaultInjector {
 
   private void degradeRoutes(
       Fault fault, List<Machine> senders, BiConsumer<Route, Boolean> setter) {
-    List<Route> routes = network.getRoutes(senders, cluster.getMachines(), environment.drawBoolean(0.5));
+    List<Route> routes =
+        network.getRoutes(senders, cluster.getMachines(), environment.drawBoolean(0.5));
     routes.forEach(route -> setter.accept(route, true));
     addFault(fault + " " + senders, () -> routes.forEach(route -> setter.accept(route, false)));
   }

@@ -80,8 +80,8 @@ public enum Invariant {
   /** Once the faults end, no partition waits for the load on other partitions to stop. */
   NO_STARVATION,
   /**
-   * Beside a dead node, a group commits within 5 s whenever a majority of its replicas that has lost
-   * nothing runs, with the exceptions of {@link AvailabilityRules}.
+   * Beside a dead node, a group commits within 5 s whenever a majority of its replicas that has
+   * lost nothing runs, with the exceptions of {@link AvailabilityRules}.
    */
   MAJORITY_COMMITS,
   /** Once the faults end, all work completes and every replica recovers. */

@@ -45,8 +45,7 @@ final class Network {
     return routes[fromNodeId - 1][toNodeId - 1];
   }
 
-  List<Route> getRoutes(
-      List<Machine> senders, List<Machine> receivers, boolean isSymmetric) {
+  List<Route> getRoutes(List<Machine> senders, List<Machine> receivers, boolean isSymmetric) {
     List<Route> routes = new ArrayList<>();
     for (Machine sender : senders) {
       for (Machine receiver : receivers) {
