@@ -159,13 +159,16 @@ final class LeaderBalancer {
     plan = null;
   }
 
-  /** A partition that is copying a replica keeps its leader, since a handover restarts the copy. */
+  /**
+   * A partition that is copying a replica keeps its leader. A handover restarts the snapshot, and
+   * the new replica cannot replay until it has the history.
+   */
   private List<Integer> listEligibleLeaders(Assignment assignment) {
     List<Integer> upIds = assignment.target().stream().filter(isNodeUp::test).toList();
     if (upIds.isEmpty()) {
       return assignment.target().subList(0, 1);
     }
-    return assignment.isSettled() ? upIds : upIds.subList(0, 1);
+    return assignment.isFinished() ? upIds : upIds.subList(0, 1);
   }
 
   /**
