@@ -373,6 +373,14 @@ public final class CatalogService {
       changes.refuse(attempt, refusal.toFailure());
       return;
     }
+    try {
+      if (!commands.hasModule(target)) {
+        validator.requireRoomForDefinition(tenant.id());
+      }
+    } catch (PawlException refusal) {
+      attempt.responder().fail(refusal.toFailure());
+      return;
+    }
     long startNanos = clock.getMonotonicNanos();
     validator.validate(
         tenant.id(),

@@ -78,6 +78,11 @@ final class ModuleCommands {
     return tenant;
   }
 
+  boolean hasModule(ModuleChange target) {
+    StreamRow stream = catalog.findStreamRow(target.tenant(), target.stream());
+    return stream != null && findModule(stream, target.module()) != null;
+  }
+
   /** Completes a deploy with the module's configuration, unless the request has its own. */
   Source getSource(DeployModule request) {
     byte[] config = request.config();

@@ -10,6 +10,7 @@ import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class ModuleValidator {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleValidator.class);
   private static final long MAX_UNANSWERED_BYTES_PER_TENANT = 64 << 20;
+  private static final int STREAM_BYTES = 1 << 10;
+  private static final int MODULE_BYTES = 512;
+  private static final int ENTRY_BYTES = 256;
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   /** The modules that the node has charged to the pool. Thread-safe. */
@@ -39,6 +43,9 @@ public final class ModuleValidator {
     @Nullable GuestModule findTenantModule(int tenantId, CodeId code);
 
     boolean isCharged(CodeId code);
+
+    /** Throws a {@link PawlException} unless the tenant's share of the pool has this much free. */
+    void requireRoom(int tenantId, long sizeBytes);
 
     /**
      * Keeps {@code module} charged and loaded until the result runs, so that the catalog's version
@@ -126,6 +133,20 @@ public final class ModuleValidator {
     if (backlog.unvalidated.size() == 1) {
       validateFirst(backlog.unvalidated);
     }
+  }
+
+  /** Estimates the memory of a stream's row and cached forms, which the pool is charged for. */
+  public static long estimateDefinitionBytes(StreamDefinition stream) {
+    return STREAM_BYTES
+        + (long) ENTRY_BYTES * stream.subscriptions().size()
+        + stream.modules().stream()
+            .mapToLong(module -> MODULE_BYTES + (long) ENTRY_BYTES * module.versions().size())
+            .sum();
+  }
+
+  /** A module whose code is loaded already needs only this room, and gets no other check. */
+  void requireRoomForDefinition(int tenantId) {
+    loadedModules.requireRoom(tenantId, STREAM_BYTES + MODULE_BYTES + ENTRY_BYTES);
   }
 
   Pool getPool() {

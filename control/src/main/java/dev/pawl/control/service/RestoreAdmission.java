@@ -35,6 +35,9 @@ final class RestoreAdmission {
   /** The room that the last {@link #checkRoom} found, less the modules measured since. */
   private long freeBytes;
 
+  /** Of the streams of the request that is being measured. */
+  private long definitionBytes;
+
   RestoreAdmission(ModuleValidator validator) {
     this.validator = validator;
   }
@@ -54,6 +57,8 @@ final class RestoreAdmission {
     request
         .binaries()
         .forEach(binary -> binarySizesBySha256.put(Secrets.computeSha256(binary), binary.length));
+    definitionBytes =
+        request.streams().stream().mapToLong(ModuleValidator::estimateDefinitionBytes).sum();
     List<CodeId> activeCodes = new ArrayList<>();
     for (StreamDefinition stream : request.streams()) {
       for (ModuleDefinition module : stream.modules()) {
@@ -129,6 +134,7 @@ final class RestoreAdmission {
   private long getRequiredBytes() {
     sourceBytesByUnchargedCode.keySet().removeIf(validator::isCharged);
     return validator.getPool().getUsedAmount()
+        + definitionBytes
         + binarySizesBySha256.values().stream().mapToLong(Integer::longValue).sum()
         + sourceBytesByUnchargedCode.entrySet().stream()
             .mapToLong(entry -> loadedBytesByCode.getOrDefault(entry.getKey(), entry.getValue()))

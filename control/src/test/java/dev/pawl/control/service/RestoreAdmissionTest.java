@@ -72,7 +72,7 @@ class RestoreAdmissionTest implements ModuleValidator.LoadedModules, Clock {
     var validator =
         new ModuleValidator(
             new WasmRuntime(),
-            new Pool("module_bytes", poolBytes),
+            new Pool("module_bytes", poolBytes + ModuleValidator.estimateDefinitionBytes(stream)),
             this,
             new TenantExecutor(Runnable::run, this),
             loopTasks::add);
@@ -106,6 +106,11 @@ class RestoreAdmissionTest implements ModuleValidator.LoadedModules, Clock {
   public Runnable reserveModule(
       int tenantId, CodeId code, ModuleValidator.Source source, GuestModule module) {
     throw new AssertionError("a restore reserves no module");
+  }
+
+  @Override
+  public void requireRoom(int tenantId, long sizeBytes) {
+    throw new AssertionError("a restore checks the whole pool");
   }
 
   @Override

@@ -93,6 +93,8 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     }
   }
 
+  private record Charge(int tenantId, long sizeBytes) {}
+
   private record Reference(Slot slot, boolean isActive) {}
 
   private final GuestRuntime runtime;
@@ -100,6 +102,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private final TenantExecutor backgroundExecutor;
   private final Map<CodeId, Slot> slotsByCode = new ConcurrentHashMap<>();
   private final Map<Integer, List<Reference>> referencesByStreamId = new HashMap<>();
+  private final Map<Integer, Charge> definitionChargesByStreamId = new HashMap<>();
   private final Map<Integer, Reference> preloadsByTenantId = new HashMap<>();
 
   /** In the order of their loads. */
@@ -161,7 +164,15 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   @Override
   public synchronized Runnable reserveModule(
       int tenantId, CodeId code, ModuleValidator.Source source, GuestModule module) {
-    long sizeBytes = source.getSizeBytes() + module.getLoadedBytes();
+    requireRoom(tenantId, source.getSizeBytes() + module.getLoadedBytes());
+    Slot slot = getOrCreateSlot(tenantId, code, source.wasm(), source.config(), 0);
+    Reference reference = addReference(slot, /* isActive= */ true);
+    storeModule(slot, module);
+    return () -> release(reference);
+  }
+
+  @Override
+  public synchronized void requireRoom(int tenantId, long sizeBytes) {
     Failure refusal = pool.acquireOrRefuse(tenantId, sizeBytes);
     if (refusal != null) {
       throw isLoading()
@@ -172,10 +183,6 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
               refusal.message() + "; remove a module, or raise memory-mib");
     }
     pool.release(tenantId, sizeBytes);
-    Slot slot = getOrCreateSlot(tenantId, code, source.wasm(), source.config(), 0);
-    Reference reference = addReference(slot, /* isActive= */ true);
-    storeModule(slot, module);
-    return () -> release(reference);
   }
 
   TenantExecutor getExecutor() {
@@ -201,8 +208,15 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   synchronized void updateStream(int streamId, Catalog catalog) {
     List<Reference> previous = referencesByStreamId.remove(streamId);
     StreamRow stream = catalog.findStreamRow(streamId);
+    Charge previousCharge = definitionChargesByStreamId.remove(streamId);
+    if (previousCharge != null) {
+      chargeDefinition(previousCharge.tenantId(), -previousCharge.sizeBytes());
+    }
     if (stream != null) {
       int tenantId = stream.definition().tenantId();
+      long definitionBytes = ModuleValidator.estimateDefinitionBytes(stream.definition());
+      definitionChargesByStreamId.put(streamId, new Charge(tenantId, definitionBytes));
+      chargeDefinition(tenantId, definitionBytes);
       List<Reference> references = new ArrayList<>();
       for (ModuleDefinition module : stream.definition().modules()) {
         for (ModuleDefinition.Version version : module.versions()) {
@@ -248,6 +262,11 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
       var _ = slot.loadEnd.thenRun(onEnd);
     }
     timers.schedule(PRELOAD_RETENTION_MILLIS, () -> endPreload(tenantId, code));
+  }
+
+  private void chargeDefinition(int tenantId, long sizeBytes) {
+    pool.charge(tenantId, sizeBytes);
+    sourceBytes.addAndGet(sizeBytes);
   }
 
   private synchronized void endPreload(int tenantId, CodeId code) {

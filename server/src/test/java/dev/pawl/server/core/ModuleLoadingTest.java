@@ -2,6 +2,7 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.control.service.ModuleValidator;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -31,6 +32,10 @@ class ModuleLoadingTest {
     pool.charge(UNRELATED_TENANT_ID, pool.getCapacity());
 
     assertThat(cluster.callCatalog(deploy).isChanged()).isFalse();
+    TestCluster.assertFails(
+        ErrorCode.QUOTA_EXCEEDED,
+        "module_bytes",
+        () -> cluster.callCatalog(new DeployModule("acme", "other", "m", deploy.wasm(), false)));
     TestCluster.assertFails(
         ErrorCode.QUOTA_EXCEEDED,
         "module_bytes",
@@ -76,7 +81,8 @@ class ModuleLoadingTest {
     cluster.callCatalog(deploy);
     CatalogBackup backup = cluster.callCatalog(new ExportCatalog());
     Pool pool = cluster.findProcess(1).modulePool;
-    long moduleBytes = pool.getUsedAmount();
+    long moduleBytes =
+        pool.getUsedAmount() - ModuleValidator.estimateDefinitionBytes(backup.streams().getFirst());
     cluster.callCatalog(new RemoveTenant("acme"));
     cluster.waitUntil(_ -> pool.getUsedAmount() == 0);
     RestoreIds ids =
@@ -100,7 +106,8 @@ class ModuleLoadingTest {
     pool.charge(UNRELATED_TENANT_ID, pool.getCapacity());
     TestCluster.assertFails(
         ErrorCode.QUOTA_EXCEEDED, "module_bytes", () -> cluster.callCatalog(binaries));
-    pool.release(UNRELATED_TENANT_ID, moduleBytes - 1);
+    pool.release(
+        UNRELATED_TENANT_ID, moduleBytes + ModuleValidator.estimateDefinitionBytes(stream) - 1);
     cluster.callCatalog(binaries);
     TestCluster.assertFails(
         ErrorCode.QUOTA_EXCEEDED, "module_bytes", () -> cluster.callCatalog(streams));
