@@ -78,12 +78,12 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [D15](bug-D15.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` |
 | [D16](bug-D15.md) | no bug: the contract in `docs/http.md` | `HttpApiTest.twoRequestsWithoutAnIdentityAreTwoMessages` |
 | [D18](suspension-slots.md) | fixed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` |
-| [D19](suspected-engine-bugs.md) | tried and failed | `TenantIsolationTest.fullDeadLettersOfOneStreamRefuseNoMessageOfAnother` (fails) |
+| [D19](stream-shares.md) | fixed | `TenantIsolationTest.fullDeadLettersOfOneStreamRefuseNoMessageOfAnother`, `QuotaDeadlockTest.backlogOfOneStreamDoesNotStopTheTenantsOthers` |
 | [D23](bug-D23.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.importOfAListingKeepsALaterMessage`, `EtagTest` |
 | [D24](bug-D24.md) | no bug: an upgrade step | `WrongStateTest.replayExposesAStateThatRelease010ComputedWrongly` |
 | [D26](bug-D26.md) | fixed in 0.3.0, see [confirmed commits](confirmed-commits.md) | `SoleVoterDamageTest`, `LostFileTest.damageToACommitJustBeforeACrashIsReported` |
 | [engine9/04](suspension-slots.md) | fixed | `SuspensionTest.mediumCallbackWaitsForOneLongCallbackAndNotForAll` |
-| [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
+| [engine/06](stream-shares.md) | fixed | `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` |
 | [engine/14](bug-engine-14.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.missedUpgradeIsOneStepOfTheCurrentBinaryAndConfiguration`, `VersionPropertyTest` |
 | [expelled-member](bug-expelled-member.md) | fixed | `StreamStartsTest`, `ExpelledMemberTest` |
 | [fatigue-edge](bug-fatigue-edge.md) | partly fixed | `DetectorExamplesTest.wrongTimesAtTheStartOfAShortBreakDoNotLengthenIt`, `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakDoNotEndIt` (fails) |
@@ -98,7 +98,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [J20](suspected-replication-bugs.md) | not reproduced | None |
 | [J21](suspected-engine-bugs.md) | not reproduced | None |
 | [J23](suspected-engine-bugs.md) | not reproduced | None |
-| [J26](suspected-engine-bugs.md) | no fix possible | `SequencesTest.sequencesOfDeletedInstancesRefuseNoMessage` (fails) |
+| [J26](stream-shares.md) | fixed | `SequencesTest.sequencesOfDeletedInstancesRefuseNoMessage` |
 | [J29](third-script-engine.md) | fixed | `GuestRandomnessTest.firstValueOfACallbackDoesNotRevealItsSecond` |
 | [J30](suspected-replication-bugs.md) | not reproduced | None |
 | [kafka4/02](bug-kafka4-02.md) (backlog-distance) | tried and failed | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` (fails) |

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
@@ -17,7 +18,6 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Quotas.Kind;
 import dev.pawl.protocol.Quotas.Limit;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -102,7 +102,6 @@ class QuotaDeadlockTest {
 
   @ParameterizedTest
   @CsvSource({"emit unread", "trap bug"})
-  @ExpectedFailure(value = "D19", message = "send to another stream")
   void backlogOfOneStreamDoesNotStopTheTenantsOthers(String script) {
     setQuotas(new Limit(Kind.BACKLOG_BYTES, 1_000));
     assertThat(fixture.send(LAST_STREAM_ID, "k", "append a")).isEqualTo("APPLIED");
@@ -112,6 +111,22 @@ class QuotaDeadlockTest {
     assertThat(fixture.send(LAST_STREAM_ID, "k", "append a"))
         .as("send to another stream")
         .isEqualTo("APPLIED");
+  }
+
+  @Test
+  void smallStreamsTogetherStayWithinTheReserve() {
+    fixture.changeCatalog(catalog -> catalog.addStreamsWithModules(20));
+    setQuotas(new Limit(Kind.BACKLOG_BYTES, 1_000));
+    List<Integer> streamIds =
+        IntStream.rangeClosed(1, 20).mapToObj(index -> LAST_STREAM_ID + index).toList();
+
+    streamIds.forEach(id -> IntStream.range(0, 30).forEach(_ -> fixture.send(id, "k", "emit x")));
+
+    assertThat(
+            fixture.call(new GetUsage(PartitionRequest.ALL_STREAMS)).streams().stream()
+                .mapToLong(StreamUsage::backlogBytes)
+                .sum())
+        .isBetween(2_000L, 2_100L);
   }
 
   @Test

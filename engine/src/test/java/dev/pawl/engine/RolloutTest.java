@@ -14,7 +14,6 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.RolloutCounts;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -148,7 +147,6 @@ class RolloutTest {
   }
 
   @Test
-  @ExpectedFailure(value = "engine/06", message = "send to a key outside the rollout")
   void forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys() {
     fixture.catalog.resetModule(FakeCatalog.NEXT_STREAM_ID);
     limitBacklogAndConvertIncludedKey();

@@ -10,7 +10,6 @@ import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -107,7 +106,7 @@ class SequencesTest {
   }
 
   @Test
-  void rowsCountAsStateAndLeaveWithTheirStream() {
+  void rowsHaveTheirOwnAllowanceAndLeaveWithTheirStream() {
     fixture.changeCatalog(
         catalog ->
             catalog.setQuotas(
@@ -118,10 +117,19 @@ class SequencesTest {
     assertThat(fixture.sendSequenced("first-key", 1, "size 0")).isEqualTo("APPLIED");
     assertThat(fixture.sendSequenced("second-key", 1, "size 0")).isEqualTo("APPLIED");
     assertThat(fixture.getUsage().stateBytes()).isEqualTo(2 * 47);
-    assertThat(fixture.sendSequenced("third-key", 1, "size 0")).startsWith("QUOTA_EXCEEDED");
     assertThat(fixture.sendSequenced("first-key", 1, "size 0")).isEqualTo("DUPLICATE");
     fixture.flush();
     assertThat(listInstanceRowKeys()).hasSize(2).noneMatch(rowKey -> rowKey.contains("-key"));
+
+    int rowCount = 2;
+    while (fixture.sendSequenced("k" + rowCount, 1, "size 0").equals("APPLIED")) {
+      assertThat(++rowCount).isLessThan(2_000);
+    }
+    fixture.flush();
+    fixture.restart();
+    assertThat(rowCount).isEqualTo(Math.ceilDiv(64 << 10, 47));
+    assertThat(fixture.sendSequenced("new-key", 1, "size 0")).startsWith("QUOTA_EXCEEDED");
+    assertThat(fixture.sendSequenced("first-key", 2, "size 0")).isEqualTo("APPLIED");
 
     fixture.changeCatalog(catalog -> catalog.removeStream(1));
     fixture.advanceMillis(2_000);
@@ -130,7 +138,6 @@ class SequencesTest {
   }
 
   @Test
-  @ExpectedFailure(value = "J26", message = "a message after all instances were deleted")
   void sequencesOfDeletedInstancesRefuseNoMessage() {
     Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.STATE_BYTES, 60);
     fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));

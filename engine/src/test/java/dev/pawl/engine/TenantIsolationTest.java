@@ -25,7 +25,6 @@ import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,7 +97,6 @@ class TenantIsolationTest {
   }
 
   @Test
-  @ExpectedFailure(value = "D19", message = "a message to another stream")
   void fullDeadLettersOfOneStreamRefuseNoMessageOfAnother() {
     fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
     setQuotas(UNLIMITED, 200);

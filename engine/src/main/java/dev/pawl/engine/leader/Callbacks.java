@@ -73,7 +73,7 @@ final class Callbacks {
       case UpgradePlan.Adopt(int next) ->
           change(RecordType.ADOPT, stream, module, key, instance, next);
       case UpgradePlan.Convert(int next, int argument) -> {
-        if (quotas.checkConversion(stream.tenant()) != null) {
+        if (quotas.checkConversion(stream) != null) {
           return awaitCode(module, version);
         } else if (module.findCode(next) == null || quotas.areQueuesExhausted(stream)) {
           return Task.Progress.BLOCKED;
@@ -95,8 +95,7 @@ final class Callbacks {
   /** Like {@link #prepare}, but throws rather than leave an instance unconverted. */
   Task.Progress prepareRead(ActiveStream stream, ActiveModule module, Slice key) {
     Task.Progress progress = prepare(stream, module, key);
-    Failure refusal =
-        progress == Task.Progress.DONE ? quotas.checkConversion(stream.tenant()) : null;
+    Failure refusal = progress == Task.Progress.DONE ? quotas.checkConversion(stream) : null;
     if (refusal != null) {
       byte[] instance = getPrepared(module, key);
       int version = getVersion(module, key, instance);

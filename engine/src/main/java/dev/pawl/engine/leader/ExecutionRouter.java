@@ -53,6 +53,7 @@ final class ExecutionRouter implements Router {
       hasMissedStream = true;
       throw new Trap(SendTraps.describeMissingStream(streamName));
     }
+    directory.getForwardGraph().addEdge(streamId, destination.id());
     int partition =
         directory
             .getDefinitions()

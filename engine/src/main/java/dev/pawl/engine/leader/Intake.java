@@ -8,6 +8,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.protocol.Bytes;
@@ -272,6 +273,9 @@ final class Intake {
       }
       isDuplicate = sequenceCheck.isDuplicate(message, sequenceRow);
       rejection = isDuplicate ? null : sequenceCheck.checkMessage(leader.log(), stream, message);
+      if (rejection == null && !Instances.exists(sequenceRow)) {
+        rejection = quotas.checkNewSequenceRow(tenant);
+      }
     } else if (batch.isForwarded()) {
       long markedSequence = marks.getForwardedSequence(stream.id(), message.getSourceId());
       isDuplicate = message.getSequence() <= markedSequence;
@@ -303,9 +307,7 @@ final class Intake {
         return progress;
       }
       rejection =
-          batch.isForwarded()
-              ? checkForwardedQuotas(stream)
-              : quotas.checkMessage(tenant, stream.modules(), key);
+          batch.isForwarded() ? checkForwardedQuotas(stream) : quotas.checkMessage(stream, key);
     }
     // A refused forwarded message would block the messages of other keys behind it.
     if (rejection == null && !batch.isForwarded()) {

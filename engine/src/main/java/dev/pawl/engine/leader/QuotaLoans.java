@@ -2,6 +2,7 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Resource;
+import dev.pawl.engine.state.ResourceUsage;
 import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 import dev.pawl.protocol.PartitionRequest.QuotaKey;
 import dev.pawl.protocol.PartitionRequest.QuotaReport;
@@ -58,13 +59,14 @@ final class QuotaLoans {
     this.leader = leader;
   }
 
-  static Resource getResource(StoredQuota kind) {
+  /** Returns what counts toward a quota. Keys' sequences have an allowance of their own. */
+  static long getAmount(ResourceUsage usage, StoredQuota kind) {
     return switch (kind) {
-      case INSTANCES -> Resource.INSTANCES;
-      case STATE_BYTES -> Resource.STATE_BYTES;
-      case TIMERS -> Resource.TIMERS;
-      case BACKLOG_BYTES -> Resource.BACKLOG_BYTES;
-      case DEAD_LETTER_BYTES -> Resource.DEAD_LETTER_BYTES;
+      case INSTANCES -> usage.get(Resource.INSTANCES);
+      case STATE_BYTES -> usage.get(Resource.STATE_BYTES) - usage.getSequenceBytes();
+      case TIMERS -> usage.get(Resource.TIMERS);
+      case BACKLOG_BYTES -> usage.get(Resource.BACKLOG_BYTES);
+      case DEAD_LETTER_BYTES -> usage.get(Resource.DEAD_LETTER_BYTES);
     };
   }
 
@@ -149,7 +151,7 @@ final class QuotaLoans {
   }
 
   private long getAmount(QuotaKey key) {
-    return leader.state().getStreams().getTenantUsage(key.tenantId()).get(getResource(key.quota()));
+    return getAmount(leader.state().getStreams().getTenantUsage(key.tenantId()), key.quota());
   }
 
   private long getShare(long quota) {

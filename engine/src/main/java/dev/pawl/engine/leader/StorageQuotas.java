@@ -37,6 +37,17 @@ final class StorageQuotas {
   private static final int FORWARDED_DEAD_LETTER_SHARES = 1;
   private static final int TIMER_DEAD_LETTER_SHARES = 2;
 
+  /** A stream that holds less than a share divided by this is not refused for others' data. */
+  private static final int SMALL_STREAM_DIVISOR = 4;
+
+  // How far past the tenant's limit such streams may go together.
+  private static final int RESERVED_BACKLOG_SHARES = 1;
+  private static final int RESERVED_OUTBOX_SHARES = 4;
+  private static final int RESERVED_DEAD_LETTER_SHARES = 2;
+
+  /** The allowance of one partition for keys' sequences, however low {@code state-bytes} is. */
+  private static final long MIN_SEQUENCE_BYTES = 64 << 10;
+
   /** The quotas that timers free, by deleting instances, timers or state. */
   private static final List<StoredQuota> INSTANCE_QUOTAS =
       List.of(StoredQuota.STATE_BYTES, StoredQuota.TIMERS, StoredQuota.INSTANCES);
@@ -77,16 +88,30 @@ final class StorageQuotas {
   }
 
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
-  @Nullable Failure checkMessage(Tenant tenant, ActiveModule[] modules, Slice key) {
+  @Nullable Failure checkMessage(ActiveStream stream, Slice key) {
+    Tenant tenant = stream.tenant();
     if (isFarFromEveryLimit(tenant.getQuotas())) {
       return null;
     }
-    if (areDeadLettersFull(tenant, 0)) {
+    // The keys that run a rollout's version are refused for its dead letters by checkRollouts.
+    if (areDeadLettersFull(stream, 0, getRolloutDeadLetterBytes(stream))) {
       return describeFullDeadLetters(tenant);
     }
-    return areOutboxesBacklogged(tenant)
+    return areOutboxesBacklogged(stream)
         ? describeFullOutboxes(tenant)
-        : checkStoredData(tenant, modules, key);
+        : checkStoredData(stream, stream.modules(), key);
+  }
+
+  /** Returns why the tenant may not store the sequences of one more key, or null. */
+  @Nullable Failure checkNewSequenceRow(Tenant tenant) {
+    long limitBytes =
+        Math.max(MIN_SEQUENCE_BYTES, tenant.getQuotas().stateBytes() / getPartitionCount());
+    return streams.getTenantUsage(tenant.getId()).getSequenceBytes() < limitBytes
+        ? null
+        : describeRefusal(
+            tenant,
+            StoredQuota.STATE_BYTES,
+            " with keys' sequences, so a new key cannot have one; raise the quota, or replace the stream");
   }
 
   /** The partition's total is in the CPU cache, and is usually below half of one tenant's share. */
@@ -154,12 +179,12 @@ final class StorageQuotas {
   @Nullable Failure checkForwarded(ActiveStream stream, Slice key) {
     return doDeadLettersBlockForwarding(stream)
         ? describeFullDeadLetters(stream.tenant())
-        : checkStoredData(stream.tenant(), stream.modules(), key);
+        : checkStoredData(stream, stream.modules(), key);
   }
 
   /** Only its own dead letters stop a stream: those of an earlier stage may be waiting for it. */
   private boolean doDeadLettersBlockForwarding(ActiveStream stream) {
-    return areDeadLettersFull(stream.tenant(), FORWARDED_DEAD_LETTER_SHARES)
+    return areDeadLettersFull(stream, FORWARDED_DEAD_LETTER_SHARES, 0)
         && getAmount(stream, Resource.DEAD_LETTER_BYTES) > 0;
   }
 
@@ -279,33 +304,79 @@ final class StorageQuotas {
       return describeFullOutboxes(tenant);
     }
     return isTimer
-        ? checkTimerQuotas(tenant, "")
-        : checkStoredData(tenant, new ActiveModule[] {module}, key);
+        ? checkTimerQuotas(stream, "")
+        : checkStoredData(stream, new ActiveModule[] {module}, key);
   }
 
-  /** Returns whether the tenant has forwarded messages, and with them a full backlog. */
-  private boolean areOutboxesBacklogged(Tenant tenant) {
-    if (streams.getTotal().get(Resource.OUTBOX_BYTES) == 0) {
-      return false;
-    }
+  /** Returns whether the tenant's forwarded messages, or they and its outputs, stop the stream. */
+  private boolean areOutboxesBacklogged(ActiveStream stream) {
+    Tenant tenant = stream.tenant();
     ResourceUsage usage = streams.getTenantUsage(tenant.getId());
     long outboxBytes = usage.get(Resource.OUTBOX_BYTES);
+    if (outboxBytes == 0 || getQueuedBytes(usage) < getShareBytes(tenant) / 2) {
+      return false;
+    }
+    long ownOutboxBytes = getPipelineAmount(stream, Resource.OUTBOX_BYTES);
     // Outboxes borrow nothing, because they would only lengthen the delay of a pipeline.
-    return outboxBytes > 0
-        && (outboxBytes * getPartitionCount() >= tenant.getQuotas().backlogBytes()
-            || outboxBytes + usage.get(Resource.BACKLOG_BYTES)
-                >= loans.getLimit(tenant, StoredQuota.BACKLOG_BYTES));
+    return isFull(
+            tenant, outboxBytes - getShareBytes(tenant), ownOutboxBytes, RESERVED_OUTBOX_SHARES)
+        || (outboxBytes < getShareBytes(tenant)
+            && isFull(
+                tenant,
+                outboxBytes + getExcess(tenant, StoredQuota.BACKLOG_BYTES),
+                ownOutboxBytes + getPipelineAmount(stream, Resource.BACKLOG_BYTES),
+                RESERVED_BACKLOG_SHARES));
   }
 
-  private @Nullable Failure checkStoredData(Tenant tenant, ActiveModule[] modules, Slice key) {
-    if (hasReached(tenant, StoredQuota.BACKLOG_BYTES)) {
+  private boolean isBacklogFull(ActiveStream stream) {
+    Tenant tenant = stream.tenant();
+    return hasReached(tenant, StoredQuota.BACKLOG_BYTES)
+        && isFull(
+            tenant,
+            getExcess(tenant, StoredQuota.BACKLOG_BYTES),
+            getPipelineAmount(stream, Resource.BACKLOG_BYTES),
+            RESERVED_BACKLOG_SHARES);
+  }
+
+  /**
+   * Returns whether a stream that holds {@code ownBytes} must stop, while its tenant is {@code
+   * excessBytes} past a limit of {@code backlog-bytes}.
+   */
+  private boolean isFull(Tenant tenant, long excessBytes, long ownBytes, int reservedShareCount) {
+    long shareBytes = getShareBytes(tenant);
+    return excessBytes >= 0
+        && (ownBytes * SMALL_STREAM_DIVISOR >= shareBytes
+            || excessBytes / reservedShareCount >= shareBytes);
+  }
+
+  private long getShareBytes(Tenant tenant) {
+    return Math.ceilDiv(tenant.getQuotas().backlogBytes(), getPartitionCount());
+  }
+
+  /** A stream must stop for a later stage, or it would acknowledge what cannot be delivered. */
+  private long getPipelineAmount(ActiveStream stream, Resource resource) {
+    return leader
+        .loop()
+        .directory()
+        .getForwardGraph()
+        .sumDownstream(stream.id(), id -> getAmount(id, resource));
+  }
+
+  private long getExcess(Tenant tenant, StoredQuota kind) {
+    return getAmount(tenant, kind) - loans.getLimit(tenant, kind);
+  }
+
+  private @Nullable Failure checkStoredData(
+      ActiveStream stream, ActiveModule[] modules, Slice key) {
+    Tenant tenant = stream.tenant();
+    if (isBacklogFull(stream)) {
       return describeLimit(
           tenant,
           StoredQuota.BACKLOG_BYTES,
           "; consume and commit its outputs, or delete an unused subscription");
     }
     if (hasReached(tenant, StoredQuota.STATE_BYTES)) {
-      return describeLimit(tenant, StoredQuota.STATE_BYTES, " with instances and keys' sequences");
+      return describeLimit(tenant, StoredQuota.STATE_BYTES, "");
     }
     if (hasReached(tenant, StoredQuota.TIMERS)) {
       return describeLimit(tenant, StoredQuota.TIMERS, "");
@@ -381,13 +452,13 @@ final class StorageQuotas {
   /** Returns whether the tenant has no room for what a timer might add. */
   boolean areTimersPaused(ActiveStream stream) {
     Tenant tenant = stream.tenant();
-    if (checkConversion(tenant) != null || areQueuesExhausted(stream)) {
+    if (checkConversion(stream) != null || areQueuesExhausted(stream)) {
       return true;
     }
     return isNearInstanceQuota(tenant)
-        ? areDeadLettersFull(tenant, TIMER_DEAD_LETTER_SHARES)
-        : areDeadLettersFull(tenant, 0)
-            || areOutboxesBacklogged(tenant)
+        ? areDeadLettersFull(stream, TIMER_DEAD_LETTER_SHARES, 0)
+        : areDeadLettersFull(stream, 0, 0)
+            || areOutboxesBacklogged(stream)
             || !hasRoomForQueues(stream, ExecutionRouter.NO_HOPS);
   }
 
@@ -396,12 +467,13 @@ final class StorageQuotas {
    * paused too. Conversions and timers go on somewhat past the state quota, because they are how
    * states shrink and expire.
    */
-  @Nullable Failure checkConversion(Tenant tenant) {
-    return checkTimerQuotas(tenant, ", so the instance's on_upgrade cannot run");
+  @Nullable Failure checkConversion(ActiveStream stream) {
+    return checkTimerQuotas(stream, ", so the instance's on_upgrade cannot run");
   }
 
-  private @Nullable Failure checkTimerQuotas(Tenant tenant, String advice) {
-    if (hasReached(tenant, StoredQuota.BACKLOG_BYTES)) {
+  private @Nullable Failure checkTimerQuotas(ActiveStream stream, String advice) {
+    Tenant tenant = stream.tenant();
+    if (isBacklogFull(stream)) {
       return describeLimit(tenant, StoredQuota.BACKLOG_BYTES, advice);
     }
     return hasReached(tenant, StoredQuota.STATE_BYTES)
@@ -449,11 +521,7 @@ final class StorageQuotas {
    * A rollout's new version may hold no more of the dead letters' allowance than it leaves free.
    */
   boolean areDeadLettersExcessive(Tenant tenant, ActiveModule module) {
-    Rollout rollout = module.findCountedRollout();
-    RolloutCounts counts = leader.state().getRolloutTotals().getCounts(module.getId());
-    return rollout != null
-        && counts.version() == rollout.version()
-        && exceedsFreeAllowance(tenant, counts.next().deadLetterBytes());
+    return exceedsFreeAllowance(tenant, getRolloutDeadLetterBytes(module));
   }
 
   private boolean exceedsFreeAllowance(Tenant tenant, long deadLetterBytes) {
@@ -469,19 +537,49 @@ final class StorageQuotas {
         < tenant.getQuotas().backlogBytes();
   }
 
-  /** Returns whether the dead letters are past their limit by at least {@code extraShareCount}. */
-  private boolean areDeadLettersFull(Tenant tenant, int extraShareCount) {
-    StoredQuota kind = StoredQuota.DEAD_LETTER_BYTES;
-    return hasReached(tenant, kind)
-        && (extraShareCount == 0
-            || (getAmount(tenant, kind) - loans.getLimit(tenant, kind))
-                    * getPartitionCount()
-                    / extraShareCount
-                >= tenant.getQuotas().backlogBytes());
+  /**
+   * Returns whether the dead letters are past their limit by at least {@code extraShareCount}, and
+   * stop the stream. {@code ignoredBytes} of its own do not count against it.
+   */
+  private boolean areDeadLettersFull(ActiveStream stream, int extraShareCount, long ignoredBytes) {
+    Tenant tenant = stream.tenant();
+    if (!hasReached(tenant, StoredQuota.DEAD_LETTER_BYTES)) {
+      return false;
+    }
+    long excessBytes = getExcess(tenant, StoredQuota.DEAD_LETTER_BYTES);
+    return (extraShareCount == 0
+            || excessBytes * getPartitionCount() / extraShareCount
+                >= tenant.getQuotas().backlogBytes())
+        && isFull(
+            tenant,
+            excessBytes,
+            getPipelineAmount(stream, Resource.DEAD_LETTER_BYTES) - ignoredBytes,
+            RESERVED_DEAD_LETTER_SHARES);
+  }
+
+  private long getRolloutDeadLetterBytes(ActiveStream stream) {
+    long sizeBytes = 0;
+    for (ActiveModule module : stream.modules()) {
+      sizeBytes += getRolloutDeadLetterBytes(module);
+    }
+    return sizeBytes;
+  }
+
+  private long getRolloutDeadLetterBytes(ActiveModule module) {
+    Rollout rollout = module.findCountedRollout();
+    if (rollout == null) {
+      return 0;
+    }
+    RolloutCounts counts = leader.state().getRolloutTotals().getCounts(module.getId());
+    return counts.version() == rollout.version() ? counts.next().deadLetterBytes() : 0;
   }
 
   private long getAmount(ActiveStream stream, Resource resource) {
-    StreamState held = streams.find(stream.id());
+    return getAmount(stream.id(), resource);
+  }
+
+  private long getAmount(int streamId, Resource resource) {
+    StreamState held = streams.find(streamId);
     return held == null ? 0 : held.getUsage().get(resource);
   }
 
@@ -497,12 +595,12 @@ final class StorageQuotas {
   private boolean hasUsedHalfShare(Tenant tenant, StoredQuota kind) {
     long quota = kind.getValue(tenant.getQuotas());
     long factor = 2L * getPartitionCount();
-    return streams.getTotal().get(QuotaLoans.getResource(kind)) * factor >= quota
+    return QuotaLoans.getAmount(streams.getTotal(), kind) * factor >= quota
         && getAmount(tenant, kind) * factor >= quota;
   }
 
   private long getAmount(Tenant tenant, StoredQuota kind) {
-    return streams.getTenantUsage(tenant.getId()).get(QuotaLoans.getResource(kind));
+    return QuotaLoans.getAmount(streams.getTenantUsage(tenant.getId()), kind);
   }
 
   private boolean isNewKey(ActiveModule[] modules, Slice key) {

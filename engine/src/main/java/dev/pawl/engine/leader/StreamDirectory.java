@@ -32,6 +32,7 @@ public final class StreamDirectory {
   private final Int2ObjectHashMap<ActiveStream> streamsById = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<Tenant> tenantsById = new Int2ObjectHashMap<>();
   private final Map<StreamName, StreamDefinition> streamsByName = new HashMap<>();
+  private final ForwardGraph forwardGraph = new ForwardGraph();
   private @Nullable Definitions definitions;
   private long revision = -1;
 
@@ -54,6 +55,7 @@ public final class StreamDirectory {
       recordRestore(definitions.getFinishedStreamId(), definitions.getRestoreEpoch());
       streamsById.clear();
       streamsByName.clear();
+      forwardGraph.dropRemovedStreams(definitions);
       metrics.getRollouts().dropOutdated(definitions);
       // A throttled tenant runs nothing that would look its quotas up.
       tenantsById.values().forEach(this::updateQuotas);
@@ -123,6 +125,10 @@ public final class StreamDirectory {
 
   public @Nullable StreamDefinition findDefinition(int streamId) {
     return definitions == null ? null : definitions.findStream(streamId);
+  }
+
+  ForwardGraph getForwardGraph() {
+    return forwardGraph;
   }
 
   Definitions getDefinitions() {

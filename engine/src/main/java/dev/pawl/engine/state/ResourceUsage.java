@@ -17,6 +17,11 @@ public final class ResourceUsage {
   /** Of a module's usage: the position at which its instance count last rose. */
   long lastCreationPosition;
 
+  /** Whether this is the usage of a stream's {@link SequenceRows}. */
+  boolean isOfSequences;
+
+  private long sequenceBytes;
+
   ResourceUsage(@Nullable ResourceUsage parent) {
     this.parent = parent;
   }
@@ -25,7 +30,17 @@ public final class ResourceUsage {
     return amounts[resource.ordinal()];
   }
 
+  /** Returns the part of {@link Resource#STATE_BYTES} that keys' sequences take. */
+  public long getSequenceBytes() {
+    return sequenceBytes;
+  }
+
   void add(Resource resource, long amount) {
+    if (isOfSequences && resource == Resource.STATE_BYTES) {
+      for (ResourceUsage usage = this; usage != null; usage = usage.parent) {
+        usage.sequenceBytes += amount;
+      }
+    }
     for (ResourceUsage usage = this; usage != null; usage = usage.parent) {
       usage.amounts[resource.ordinal()] += amount;
     }

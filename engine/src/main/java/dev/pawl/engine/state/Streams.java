@@ -114,6 +114,7 @@ public final class Streams implements RowKind {
     ResourceUsage usage = usagesByModuleId.get(moduleId);
     if (usage == null) {
       usage = new ResourceUsage(stream.getUsage());
+      usage.isOfSequences = SequenceRows.isOwnerId(moduleId);
       usagesByModuleId.put(moduleId, usage);
       stream.moduleIds.add(moduleId);
     }
