@@ -69,6 +69,8 @@ final class CatalogRestore {
   /** Whether to restore default quotas, and cluster-wide subscriptions and tokens. */
   private boolean includesSettings;
 
+  private boolean keepsOutputIds;
+
   /** See {@link RestoreObjects#savedTenantIds}. */
   private boolean mayLackRevocations;
 
@@ -113,6 +115,9 @@ final class CatalogRestore {
       }
     }
     clusterDefaults = current.defaultQuotas();
+    keepsOutputIds =
+        current.clusterVersion() >= ClusterFeature.RESTORED_OUTPUT_IDS.getVersion()
+            && !mayHaveEqualOutputIds(current);
     mayLackRevocations =
         current.isOfSameCluster(catalog)
             && catalog.clusterVersion() < ClusterFeature.REMEMBERED_REVOCATIONS.getVersion();
@@ -132,6 +137,15 @@ final class CatalogRestore {
     canDiscard =
         includesSettings || current.clusterVersion() >= ClusterFeature.ATOMIC_RESTORE.getVersion();
     discardRestore();
+  }
+
+  /** Clusters number their outputs alike, so a consumer could take one's for another's repeat. */
+  private boolean mayHaveEqualOutputIds(CatalogBackup current) {
+    return !current.isOfSameCluster(catalog)
+        && current.streams().stream()
+            .map(stream -> current.partitioner().findOrigin(stream.id()))
+            .anyMatch(
+                origin -> origin == null || origin.hashKey0() != catalog.partitioner().hashKey0());
   }
 
   private void discardRestore() {
@@ -180,7 +194,8 @@ final class CatalogRestore {
         ids,
         streams,
         manifest.indexes().size(),
-        new Partitioner(0, 0, cluster.getPartitionCount(), origins));
+        new Partitioner(0, 0, cluster.getPartitionCount(), origins),
+        keepsOutputIds);
   }
 
   /** Returns whether the cluster has refused this restore, and discarded all that it created. */

@@ -31,6 +31,7 @@ final class ItemTranslator {
   private final Set<Integer> restoredStreamIds;
   private final int sourcePartitionCount;
   private final Partitioner partitioner;
+  private final boolean keepsOutputIds;
 
   /** {@code streams} have the backup's ids, and {@code partitioner} takes the new ones. */
   ItemTranslator(
@@ -38,7 +39,9 @@ final class ItemTranslator {
       IdMapping ids,
       List<StreamDefinition> streams,
       int sourcePartitionCount,
-      Partitioner partitioner) {
+      Partitioner partitioner,
+      boolean keepsOutputIds) {
+    this.keepsOutputIds = keepsOutputIds;
     this.scan = scan;
     this.ids = ids;
     this.sourcePartitionCount = sourcePartitionCount;
@@ -87,7 +90,12 @@ final class ItemTranslator {
       case SavedBody item ->
           sink.accept(
               new SavedBody(
-                  streamId, item.isDeadLetter(), translateModuleId(item), item.key(), item.body()),
+                  streamId,
+                  item.isDeadLetter(),
+                  translateModuleId(item),
+                  item.key(),
+                  item.body(),
+                  keepsOutputIds ? item.outputId() : ""),
               partitioner.getPartition(streamId, item.key()));
       case SavedForward item when scan.isApplied(sourcePartition, item) -> {}
       case SavedForward item ->

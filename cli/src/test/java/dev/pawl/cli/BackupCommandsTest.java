@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
     List<String> expected = describeTenant(cluster);
     List<String> highestSequences =
         run("source", "list", stream, "--json").parseColumn("highest_sequence");
+    Map<String, String> savedOutputs = readOutputsById(cluster);
     run("backup", "create", target).assertSuccess();
     sendCsv(0, 300).assertSuccess();
 
@@ -53,18 +56,66 @@ class BackupCommandsTest extends ClientCommandsTestBase {
       resendCsv(second, 1, 300).assertFailure("SOURCE_MISMATCH");
       assertThat(resendCsv(second, 0, 205).parseColumn("applied_count")).containsExactly("5");
 
-      assertThat(runOn(second, "outputs", stream, "--json").parseColumn("id"))
-          .doesNotContainAnyElementsOf(run("outputs", stream, "--json").parseColumn("id"));
+      Map<String, String> secondOutputs = readOutputsById(second);
+      Map<String, String> firstOutputs = readOutputsById(cluster);
+      assertThat(secondOutputs)
+          .containsAllEntriesOf(savedOutputs)
+          .hasSizeGreaterThan(savedOutputs.size());
+      firstOutputs.keySet().retainAll(secondOutputs.keySet());
+      assertThat(firstOutputs).isEqualTo(savedOutputs).isNotEmpty();
       assertThat(getGeneration(second)).isGreaterThan(getGeneration(cluster));
 
       runOn(second, "backup", "create", target).assertSuccess();
       runOn(third, "backup", "restore", target).assertSuccess();
 
+      assertThat(readOutputsById(third)).isEqualTo(secondOutputs);
       assertThat(resendCsv(third, 0, 300).parseColumn("applied_count")).containsExactly("95");
       assertThat(describeTenant(third)).isEqualTo(describeTenant(cluster));
       runOn(third, "source", "delete", stream, "trips").assertSuccess();
       assertThat(resendCsv(third, 0, 50).parseColumn("applied_count")).containsExactly("50");
     }
+  }
+
+  @Test
+  void outputsGetNewIdsBesideThoseOfAnotherCluster() throws IOException {
+    sendCsv(0, 50).assertSuccess();
+    run("backup", "create", target).assertSuccess();
+
+    try (LocalCluster other = startSingleNode(6)) {
+      runOn(other, "tenant", "create", "own").assertSuccess();
+      runOn(other, "module", "deploy", "own/gps/rule", directory.resolve("appender.wat").toString())
+          .assertSuccess();
+      runOn(other, "backup", "restore", target, "--tenant", tenant).assertSuccess();
+
+      assertThat(readOutputsById(other).keySet())
+          .hasSize(50)
+          .doesNotContainAnyElementsOf(readOutputsById(cluster).keySet());
+    }
+  }
+
+  @Test
+  void replayAndRebuildReportThatARestoreHasNoHistory() throws IOException {
+    sendPayloads("restored", "a", "b");
+    run("backup", "create", target).assertSuccess();
+    run("tenant", "remove", tenant).assertSuccess();
+    run("backup", "restore", target, "--tenant", tenant).assertSuccess();
+    sendPayloads("restored", "c");
+    sendPayloads("new", "d");
+
+    JsonNode replay = run("instance", "replay", module, "restored", "--json").parseRows().getLast();
+    assertThat(replay.required("from_creation").asBoolean()).isFalse();
+    assertThat(replay.required("step_count").asInt()).isEqualTo(1);
+    run("instance", "rebuild", module, "restored").assertFailure("HISTORY_EXPIRED", "backup");
+    run("instance", "rebuild", module, "new").assertSuccess();
+    assertThat(getState("restored")).isEqualTo("abc");
+  }
+
+  private Map<String, String> readOutputsById(LocalCluster source) throws IOException {
+    return runOn(source, "outputs", stream, "--json").parseRows().stream()
+        .collect(
+            Collectors.toMap(
+                row -> row.required("id").asText(),
+                row -> row.required("key") + " " + row.required("payload_base64")));
   }
 
   @Test

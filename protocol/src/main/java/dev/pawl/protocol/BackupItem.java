@@ -75,8 +75,13 @@ public sealed interface BackupItem {
     }
   }
 
-  /** An output or a dead letter, with its stored body. Only the latter has a {@code moduleId}. */
-  record SavedBody(int streamId, boolean isDeadLetter, int moduleId, byte[] key, byte[] body)
+  /**
+   * An output or a dead letter, with its stored body. Only the latter has a {@code moduleId}.
+   *
+   * @param outputId the {@link Output#getId} to keep, or empty
+   */
+  record SavedBody(
+      int streamId, boolean isDeadLetter, int moduleId, byte[] key, byte[] body, String outputId)
       implements BackupItem {
     /** Stands for a removed module whose name another has taken. A restore keeps this id. */
     public static final int REMOVED_MODULE_ID = Integer.MAX_VALUE;

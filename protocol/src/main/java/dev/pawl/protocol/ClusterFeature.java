@@ -43,6 +43,9 @@ public enum ClusterFeature {
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3),
 
+  /** A restored output keeps its id. */
+  RESTORED_OUTPUT_IDS(4),
+
   /** A sequence has an epoch, a key's row has hashes of payloads, and a named source has gaps. */
   SEQUENCE_EPOCHS(4),
 

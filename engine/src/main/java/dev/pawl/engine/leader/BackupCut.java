@@ -56,6 +56,7 @@ public final class BackupCut {
     if (onTaken != null) {
       reader =
           new BackupReader(
+              partitionId,
               state,
               loop.directory().getDefinitions(),
               LostVersions.createResolver(state, loop.directory()));

@@ -183,6 +183,11 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     return isFromCreation;
   }
 
+  /** Returns whether the history starts with a restored state, whose inputs it lacks. */
+  boolean startsAtRestore() {
+    return start != null && start.origin() == HistoryEvent.Origin.RESTORE;
+  }
+
   /** Returns the instance at the start of a history that {@link #isFromCreation}. */
   DetachedInstance createFirstInstance() {
     return start == null

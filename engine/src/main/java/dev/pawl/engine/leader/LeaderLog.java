@@ -314,18 +314,18 @@ final class LeaderLog {
   }
 
   /** Like {@link #appendPut}, with the version and the timers that a backup has. */
-  void appendRestoredInstance(ActiveStream stream, Slice key, long generation, SavedInstance item) {
+  void appendRestoredInstance(ActiveStream stream, Slice key, SavedInstance item) {
     appendSubject(stream, key, NO_INPUT);
     apply(
         entry
             .advancePosition()
             .writePut(
                 item.moduleId(),
-                generation,
+                /* generation= */ 0,
                 item.version(),
                 item.state(),
                 Slice.of(item.timers()),
-                /* isRebuild= */ false));
+                /* isRebuild= */ true));
     if (item.attemptedVersion() != item.version()) {
       apply(
           entry.writeInstanceRecord(

@@ -287,7 +287,8 @@ final class OutputReads {
                 body.key(),
                 body.generation(),
                 body.timeMillis(),
-                body.payload()));
+                body.payload(),
+                body.originalId()));
       }
     }
     return outputs;

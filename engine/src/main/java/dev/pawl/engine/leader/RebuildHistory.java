@@ -129,7 +129,7 @@ final class RebuildHistory {
     }
     return Failure.of(
         ErrorCode.HISTORY_EXPIRED,
-        "the history on the leader of partition %d does not reach back to the instance's creation, reset or put; history-hours and history-mib limit it"
+        "the history on the leader of partition %d does not reach back to the instance's creation, reset or put; history-hours and history-mib limit it, and a backup has none"
             .formatted(leader.partitionId()));
   }
 

@@ -96,7 +96,7 @@ final class RebuiltInstance {
             first.state().length + first.timers().length == 0 ? version : first.moduleVersion();
         timeMillis = first.timeMillis();
       }
-      case Start later when !later.isRebuild() ->
+      case Start later when later.origin() != HistoryEvent.Origin.REBUILD ->
           refuse(
               ErrorCode.GENERATION_MISMATCH,
               "the instance was reset, deleted or replaced during the rebuild");

@@ -167,6 +167,7 @@ final class ReplayRun {
     private boolean isReading;
     private boolean isCallbackRunning;
     private boolean isFromCreation;
+    private boolean startsAtRestore;
     private long skippedCount;
     private int undoneCount;
     private long readStartNanos;
@@ -225,6 +226,7 @@ final class ReplayRun {
         history.skipExpiredVersions(module::isExpired);
         instance = history.createFirstInstance();
         isFromCreation = history.isFromCreation();
+        startsAtRestore = history.startsAtRestore();
         skippedCount = history.getSkippedCount();
       } else if (!history.retainNewest(unloadedCount)) {
         releaseMemory(); // Some of it has expired, so the replay starts again.
@@ -306,7 +308,7 @@ final class ReplayRun {
       call.reserveReply((long) replyBytes + instance.getState().length + storedState.length);
       call.replyAfterConfirmation(
           new Replay(
-              isFromCreation,
+              isFromCreation && !startsAtRestore,
               stepCount,
               List.copyOf(steps),
               instance.getState(),

@@ -30,6 +30,7 @@ import dev.pawl.replication.HistoryEpochs;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreRequests {
   private record Pending(Call call, List<BackupItem> items) {}
+
+  private static final Pattern OUTPUT_ID = Pattern.compile("[0-9]{1,10}-[0-9]{1,19}");
 
   private final LeaderContext leader;
   private final StreamDirectory directory;
@@ -141,7 +144,7 @@ final class RestoreRequests {
                   && partitioner.getPartition(item.getKeyHash()) == leader.partitionId();
           case SavedBody item -> {
             RestoredItems.checkBody(item);
-            yield isOwnKey(item, item.key()) && item.moduleId() >= 0;
+            yield isOwnKey(item, item.key()) && item.moduleId() >= 0 && isValidOutputId(item);
           }
           case SavedForward item ->
               isOwnKey(item, item.senderKey())
@@ -161,6 +164,13 @@ final class RestoreRequests {
     return key.length <= Limits.MAX_KEY_BYTES
         && directory.getDefinitions().getPartitioner().getPartition(item.streamId(), key)
             == leader.partitionId();
+  }
+
+  private boolean isValidOutputId(SavedBody item) {
+    return item.outputId().isEmpty()
+        || (!item.isDeadLetter()
+            && OUTPUT_ID.matcher(item.outputId()).matches()
+            && directory.getDefinitions().isEnabled(ClusterFeature.RESTORED_OUTPUT_IDS));
   }
 
   private boolean isValidInstance(SavedInstance item) {
@@ -218,8 +228,10 @@ final class RestoreRequests {
 
   private void appendInstance(ActiveStream stream, SavedInstance item) {
     Slice key = Slice.of(item.key());
-    long generation = Instances.getGeneration(getLoadedRow(instances.find(item.moduleId(), key)));
-    leader.log().appendRestoredInstance(stream, key, generation, item);
+    // Only an earlier attempt of this request can have created it.
+    if (!Instances.exists(getLoadedRow(instances.find(item.moduleId(), key)))) {
+      leader.log().appendRestoredInstance(stream, key, item);
+    }
   }
 
   /**

@@ -66,9 +66,11 @@ final class StartSearch implements GroupLog.HistoryVisitor {
       for (HistoryEvent event :
           parser.parseEntry(entry.index(), entry.payload(), /* hasInputs= */ false).reversed()) {
         if (event instanceof Start start
-            && !start.isRebuild()
+            && start.origin() != HistoryEvent.Origin.REBUILD
             && remainingKeys.remove(start.key())) {
-          startsByKey.put(start.key(), start.location());
+          if (start.origin() == HistoryEvent.Origin.NEW) {
+            startsByKey.put(start.key(), start.location());
+          }
         } else if (event instanceof MissingInput(String key, _, Timer timer)
             && timer != null
             && remainingKeys.contains(key)) {
@@ -111,7 +113,7 @@ final class StartSearch implements GroupLog.HistoryVisitor {
     damage = description;
   }
 
-  /** Omits the instances whose start precedes the history, or a gap or damage in it. */
+  /** Omits the instances whose start precedes the history, or a restore, gap or damage in it. */
   Map<String, Location> getStartsByKey() {
     return startsByKey;
   }

@@ -19,11 +19,19 @@ public sealed interface HistoryEvent {
     }
   }
 
-  /** A creation, reset, put or rebuild, with the state and timers that it left. */
+  /** Why an instance has the state that a lifetime starts with. */
+  enum Origin {
+    /** A creation, reset or put, on which no earlier input has an effect. */
+    NEW,
+    REBUILD,
+    RESTORE
+  }
+
+  /** The start of a lifetime, with the state and timers that it left. */
   record Start(
       String key,
       Location location,
-      boolean isRebuild,
+      Origin origin,
       int moduleVersion,
       long timeMillis,
       byte[] state,

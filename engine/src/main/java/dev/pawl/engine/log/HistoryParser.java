@@ -2,6 +2,7 @@ package dev.pawl.engine.log;
 
 import dev.pawl.engine.log.HistoryEvent.Location;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
+import dev.pawl.engine.log.HistoryEvent.Origin;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.protocol.Bytes;
@@ -72,12 +73,16 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
     int version = record.getModuleVersion();
     long timeMillis = record.getHeader().timeMillis();
     if (record.getType() != RecordType.PUT) {
-      return new Start(key, location, false, version, timeMillis, Bytes.EMPTY, Bytes.EMPTY);
+      return new Start(key, location, Origin.NEW, version, timeMillis, Bytes.EMPTY, Bytes.EMPTY);
     }
     byte[] effects = record.getEffects().toByteArray();
     WireReader reader = new WireReader(effects);
     byte[] state = reader.readSized();
     byte[] timers = Arrays.copyOfRange(effects, reader.getPosition(), effects.length);
-    return new Start(key, location, record.isRebuild(), version, timeMillis, state, timers);
+    Origin origin =
+        !record.isRebuild()
+            ? Origin.NEW
+            : record.getGeneration() == 0 ? Origin.RESTORE : Origin.REBUILD;
+    return new Start(key, location, origin, version, timeMillis, state, timers);
   }
 }

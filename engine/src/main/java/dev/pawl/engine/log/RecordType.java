@@ -106,7 +106,8 @@ public enum RecordType {
   /**
    * {@code module, generation, version, effects}: starts a new lifetime. The effects are its state,
    * sized, and then its timers, so that a replay can start here. A flag marks the result of a
-   * rebuild, which the next rebuild ignores.
+   * rebuild, which the next rebuild ignores. With the generation 0, it marks a restored instance,
+   * whose state is likewise the result of earlier inputs.
    */
   PUT,
   /**

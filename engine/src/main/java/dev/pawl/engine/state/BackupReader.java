@@ -10,6 +10,7 @@ import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedSequences;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.BackupPage;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.storage.KeyRange;
@@ -39,6 +40,7 @@ public final class BackupReader {
   private final Map<Integer, Integer> streamIdsByModuleId = new HashMap<>();
   private final Map<Integer, Released> releasedByStreamId = new HashMap<>();
 
+  private final int partitionId;
   private final ErasureFilter erasures;
   private final SourceGaps sourceGaps;
   private final Definitions definitions;
@@ -46,7 +48,11 @@ public final class BackupReader {
 
   /** {@code resolveVersion} maps a module's id and an instance's version to the one to save. */
   public BackupReader(
-      PartitionState state, Definitions definitions, IntBinaryOperator resolveVersion) {
+      int partitionId,
+      PartitionState state,
+      Definitions definitions,
+      IntBinaryOperator resolveVersion) {
+    this.partitionId = partitionId;
     this.definitions = definitions;
     this.resolveVersion = resolveVersion;
     erasures = state.getErasures().getFilter();
@@ -154,8 +160,15 @@ public final class BackupReader {
       if (moduleId != Retained.UNKNOWN_MODULE_ID && isOfRemovedModule(entry, moduleId, body)) {
         moduleId = SavedBody.REMOVED_MODULE_ID;
       }
+      String outputId = entry.isDeadLetter ? "" : RetainedBodies.decodeOutput(body).originalId();
+      if (!outputId.isEmpty()) {
+        body = RetainedBodies.replaceOriginalId(body, "");
+      } else if (!entry.isDeadLetter) {
+        outputId = Output.formatId(partitionId, entry.sequence);
+      }
       items.add(
-          new SavedBody(entry.streamId, entry.isDeadLetter, moduleId, key.getBytes(UTF_8), body));
+          new SavedBody(
+              entry.streamId, entry.isDeadLetter, moduleId, key.getBytes(UTF_8), body, outputId));
     }
     return key.length() + body.length;
   }

@@ -23,8 +23,13 @@ public final class RestoredItems {
 
   static void apply(PartitionState state, StreamState stream, SequenceRows rows, byte[] encoded) {
     switch (RecordCodec.decode(BackupItem.class, encoded)) {
-      case SavedBody item ->
-          state.getRetained().append(stream, item.isDeadLetter(), item.moduleId(), item.body());
+      case SavedBody item -> {
+        byte[] body =
+            item.outputId().isEmpty()
+                ? item.body()
+                : RetainedBodies.replaceOriginalId(item.body(), item.outputId());
+        state.getRetained().append(stream, item.isDeadLetter(), item.moduleId(), body);
+      }
       case SavedSequences item -> rows.restore(stream, Slice.of(item.digest()), item.ranges());
       case SavedForward item ->
           state

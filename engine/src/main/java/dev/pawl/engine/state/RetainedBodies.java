@@ -1,5 +1,6 @@
 package dev.pawl.engine.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Slice;
@@ -18,14 +19,19 @@ import org.jspecify.annotations.Nullable;
  * length.
  *
  * <pre>
- * output       | module | key | generation | time | payload |
+ * output       | module | key | generation | time | payload | original id, if it was restored |
  * dead letter  | module | key | version | callback u8 | argument | time | input | reason |
  * </pre>
  */
 public final class RetainedBodies {
   /** The body of an output. */
   public record OutputBody(
-      String module, String key, long generation, long timeMillis, byte[] payload) {}
+      String module,
+      String key,
+      long generation,
+      long timeMillis,
+      byte[] payload,
+      String originalId) {}
 
   /** The body of a dead letter. */
   public record DeadLetterBody(
@@ -67,7 +73,27 @@ public final class RetainedBodies {
   static OutputBody decodeOutput(byte[] body) {
     WireReader in = new WireReader(body);
     return new OutputBody(
-        in.readString(), in.readString(), in.readVarint(), in.readVarint(), in.readSized());
+        in.readString(),
+        in.readString(),
+        in.readVarint(),
+        in.readVarint(),
+        in.readSized(),
+        in.hasRemaining() ? in.readString() : "");
+  }
+
+  /** Returns an output's body with another original id, or with none if that is empty. */
+  static byte[] replaceOriginalId(byte[] body, String originalId) {
+    OutputBody output = decodeOutput(body);
+    byte[] fields =
+        encodeOutput(
+            output.module(),
+            Slice.of(output.key().getBytes(UTF_8)),
+            output.generation(),
+            output.timeMillis(),
+            Slice.of(output.payload()));
+    return originalId.isEmpty()
+        ? fields
+        : new WireWriter().writeRaw(fields, 0, fields.length).writeString(originalId).toByteArray();
   }
 
   static DeadLetterBody decodeDeadLetter(byte[] body) {
