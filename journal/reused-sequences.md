@@ -32,11 +32,9 @@ Only epoch 0 and the last used other epoch keep hashes. With 256 epochs they wou
 
 | After an erasure, a repeat is | Verdict |
 |---|---|
-| A duplicate | As documented in 0.2.0, and as the design had it. But this is core2/11: a reset device loses every report up to its old counter |
+| **A duplicate** | Chosen: 0.2.0 promises it, and a gateway that replays its spool relies on it. A reset device (core2/11) needs `sequence_epoch`, as for any repeat that meets no hash |
 | Compared with hashes that stay | Right in both cases, but keeps a trace of erased payloads |
-| **Refused in epoch 0, until a higher sequence applies; a duplicate in other epochs** | Chosen. A sender with epochs declares its restarts. The refusal of a true retry is true, and its message was erased anyway |
-
-That changed three checks from "is a duplicate" to "is refused": `ErasureTest`, `ErasureProbe` and the audit's `ErasureRecorder`.
+| Refused in epoch 0, until a higher sequence applies | Built first (8aa8e04a), and reverted. It catches a restarted counter, but refuses every true retry, and three checks had to be changed for it |
 
 ## Named sources
 

@@ -9,7 +9,7 @@ import dev.pawl.client.Message;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
-import dev.pawl.protocol.ErrorCode;
+import dev.pawl.client.SendStatus;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
 import java.time.Duration;
@@ -43,9 +43,9 @@ final class ErasureRecorder {
       keptKeys.add(keptKey);
       admin.eraseKey(workload.tenant, STREAM, erasedKey);
       erasedKeys.add(erasedKey);
-      if (!isResendRefused(producer, erasedKey)) {
+      if (sendMessage(producer, erasedKey) != SendStatus.DUPLICATE) {
         workload.history.violations.add(
-            Promise.ERASURE_IS_EXACT, "a resend was acknowledged for " + erasedKey);
+            Promise.ERASURE_IS_EXACT, "a resend applied to " + erasedKey);
       }
       checkKeys("instances", listInstanceKeys());
       checkKeys("outputs", listOutputKeys());
@@ -57,25 +57,14 @@ final class ErasureRecorder {
     }
   }
 
-  private boolean isResendRefused(Producer producer, String key) {
-    try {
-      sendMessage(producer, key);
-      return false;
-    } catch (PawlException e) {
-      if (e.getCode() != ErrorCode.SOURCE_MISMATCH) {
-        throw e;
-      }
-      return true;
-    }
-  }
-
-  private void sendMessage(Producer producer, String key) {
+  private SendStatus sendMessage(Producer producer, String key) {
     SendResult result =
         producer.createSequencedSource().send(streamId, 0, Message.of(key, new byte[1])).join();
     Failure failure = result.failure();
     if (failure != null) {
       throw failure.toException();
     }
+    return result.status();
   }
 
   private Set<String> listInstanceKeys() {

@@ -143,9 +143,12 @@ final class CatalogRestore {
   private boolean mayHaveEqualOutputIds(CatalogBackup current) {
     return !current.isOfSameCluster(catalog)
         && current.streams().stream()
-            .map(stream -> current.partitioner().findOrigin(stream.id()))
-            .anyMatch(
-                origin -> origin == null || origin.hashKey0() != catalog.partitioner().hashKey0());
+            .anyMatch(stream -> !isFromBackupsCluster(current.partitioner(), stream.id()));
+  }
+
+  private boolean isFromBackupsCluster(Partitioner partitioner, int streamId) {
+    StreamOrigin origin = partitioner.findOrigin(streamId);
+    return origin != null && origin.hashKey0() == catalog.partitioner().hashKey0();
   }
 
   private void discardRestore() {

@@ -90,7 +90,7 @@ class ErasureTest {
         .containsExactly("c", "c");
     assertThat(fixture.getUsage().deadLetterCount()).isEqualTo(2);
     assertThat(fixture.getUsage().timerCount()).isZero();
-    assertThat(fixture.sendSequenced(KEY, 7, "append again")).startsWith("SOURCE_MISMATCH");
+    assertThat(fixture.sendSequenced(KEY, 7, "append again")).isEqualTo("DUPLICATE");
     assertThat(flushAndCheckRows()).isEqualTo(erasedMillis);
   }
 

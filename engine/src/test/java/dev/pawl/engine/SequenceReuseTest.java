@@ -50,7 +50,7 @@ class SequenceReuseTest {
   }
 
   @Test
-  void erasureDropsTheHashesAndRefusesRepeatsThatHaveNoEpoch() {
+  void erasureDropsTheHashesAndKeepsTheSequences() {
     applyRange(0, 0, 100);
     applyRange(3, 0, 100);
     long stateBytes = fixture.getUsage().stateBytes();
@@ -61,8 +61,8 @@ class SequenceReuseTest {
     fixture.restart();
 
     assertThat(stateBytes - fixture.getUsage().stateBytes()).isGreaterThan(2 * 41 * Integer.BYTES);
-    assertThat(send("k", 0, 0, 2)).isEqualTo("SOURCE_MISMATCH");
-    assertThat(send("k", 0, 50, 1)).isEqualTo("SOURCE_MISMATCH");
+    assertThat(send("k", 0, 0, 1)).isEqualTo("DUPLICATE");
+    assertThat(send("k", 0, 50, 1)).isEqualTo("DUPLICATE");
     assertThat(send("k", 3, 0, 1)).isEqualTo("DUPLICATE");
     assertThat(fixture.getUsage().instanceCount()).isZero();
     assertThat(send("k", 4, 0, 2)).isEqualTo("APPLIED");

@@ -73,9 +73,7 @@ public final class SequenceRows {
         sequences.encode(encoded, /* dropsOtherHashes= */ false);
       }
       case ERASE_PAYLOAD_HASHES -> {
-        // Without hashes, a restarted counter that has no epoch would pass as a series of retries.
         decode(row, 0, sequences).dropHashes();
-        sequences.suspectReuse();
         sequences.encode(encoded, /* dropsOtherHashes= */ true);
       }
       default -> addSequence(row, record.getValue(), record.openEffects(entry, effects));

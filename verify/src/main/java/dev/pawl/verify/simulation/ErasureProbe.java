@@ -23,10 +23,8 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -54,7 +52,6 @@ final class ErasureProbe {
   private final int streamId;
   private final int blockedStreamId;
   private final List<String> keptPayloads = new ArrayList<>();
-  private final Set<String> erasedKeys = new HashSet<>();
   private int lastKeyNumber;
   private int activeKeyCount = CONCURRENT_KEY_COUNT;
   private boolean isStopped;
@@ -137,8 +134,7 @@ final class ErasureProbe {
       client.callUntilSuccess(
           partition, new EraseKey(blockedStreamId, key), _ -> eraseFrom(partition + 1, key));
     } else {
-      erasedKeys.add(key);
-      // The resend must not bring the data back.
+      // The resend must still be a duplicate.
       client.callUntilSuccess(
           getPartition(key),
           new EraseKey(streamId, key),
@@ -188,7 +184,7 @@ final class ErasureProbe {
         });
   }
 
-  private void send(String key, long sequence, String payload, Runnable onAnswered) {
+  private void send(String key, long sequence, String payload, Runnable onAcknowledged) {
     int partition = getPartition(key);
     client.send(
         partition,
@@ -211,19 +207,16 @@ final class ErasureProbe {
             SendResults.read(
                 frame,
                 (_, _, _, rejection) ->
-                    Optional.ofNullable(rejection).ifPresentOrElse(this::onFailure, onAnswered));
+                    Optional.ofNullable(rejection)
+                        .ifPresentOrElse(this::onFailure, onAcknowledged));
             return true;
           }
 
           @Override
           public void onFailure(Failure failure) {
-            if (failure.code() == ErrorCode.SOURCE_MISMATCH && erasedKeys.contains(key)) {
-              onAnswered.run();
-              return;
-            }
             Client.requireExpected(payload, failure);
             client.updateLeader(partition, failure);
-            client.scheduleRetry(() -> send(key, sequence, payload, onAnswered));
+            client.scheduleRetry(() -> send(key, sequence, payload, onAcknowledged));
           }
         });
   }
