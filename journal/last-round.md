@@ -74,7 +74,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core10/06](bug-core10-06.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` |
 | [core/03](bug-core-03.md) | fixed | `ForwardingAfterLossTest.resentMessageIsRefusedUntilTheLossIsAccepted`, `SimulationTest.keepsEveryInvariantAcrossAcceptedLosses` |
 | [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
-| [D6](bug-D6.md) | partly fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt` (fails) |
+| [D6](memory-accounts.md#followers) | fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt`, `StorageReportsTest.leaderHasTheMemoryLimitOfItsLowestFollowerUntilThatRecovers` |
 | [D15](bug-D15.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` |
 | [D16](bug-D15.md) | no bug: the contract in `docs/http.md` | `HttpApiTest.twoRequestsWithoutAnIdentityAreTwoMessages` |
 | [D18](suspension-slots.md) | fixed | `SuspensionTest.shortCallbackRunsWhileAllSuspensionSlotsAreTaken` |

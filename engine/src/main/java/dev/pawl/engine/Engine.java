@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.leader.LoopServices;
 import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Definitions;
@@ -161,6 +162,10 @@ public final class Engine implements StateMachine.Factory {
       }
     }
     return deadlineNanos;
+  }
+
+  public NodeMemory getMemory() {
+    return loop.memory();
   }
 
   public EngineMetrics getMetrics() {

@@ -53,6 +53,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   boolean isStalled;
   BooleanSupplier clockCheck = () -> true;
   long tenantLimitBytes = Long.MAX_VALUE;
+  long memoryLimitPermille = Long.MAX_VALUE;
   boolean isHandingOver;
   boolean isFlushRequested;
   boolean isDeletionExpected;
@@ -115,6 +116,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   @Override
   public boolean isOutOfSpace() {
     return isOutOfSpace;
+  }
+
+  @Override
+  public long getMemoryLimitPermille() {
+    return memoryLimitPermille;
   }
 
   @Override

@@ -67,6 +67,9 @@ public enum ClusterFeature {
   /** After an accepted loss, a partition may continue from a store whose log was damaged. */
   SALVAGED_STORES(4),
 
+  /** A follower tells its leaders that its memory is low. */
+  MEMORY_REPORTS(4),
+
   /** An accepted loss starts a new incarnation of the cluster. */
   INCARNATIONS(4),
 

@@ -197,6 +197,11 @@ final class Applier implements Replica {
   }
 
   @Override
+  public long getMemoryLimitPermille() {
+    return leader == null ? Long.MAX_VALUE : leader.getMemoryLimitPermille();
+  }
+
+  @Override
   public boolean isCongested() {
     return leader != null && leader.isCongested();
   }

@@ -82,6 +82,10 @@ final class Follower {
         && peer.freeSpaceReportNanos != group.host.getNowNanos()) {
       peer.freeSpaceReportNanos = group.host.getNowNanos();
       send(new Message.FreeSpaceReport(group.host.storage.getReportedFreeBytes()));
+      long limitPermille = group.host.memoryLimitPermille.getAsLong();
+      if (limitPermille != Long.MAX_VALUE) {
+        send(new Message.MemoryReport(limitPermille));
+      }
     }
   }
 

@@ -137,6 +137,7 @@ final class FrameReader {
           new VolumeStatus(
               fields.readBoolean(), fields.readBoolean(), readNonNegative(), readNonNegative());
       case FrameWriter.FREE_SPACE_REPORT -> new Message.FreeSpaceReport(readNonNegative());
+      case FrameWriter.MEMORY_REPORT -> new Message.MemoryReport(readNonNegative());
       case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
       case FrameWriter.FETCH_REQUEST -> readFetchRequest();
       case FrameWriter.FETCH_RESPONSE ->

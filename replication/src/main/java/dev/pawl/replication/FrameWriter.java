@@ -56,6 +56,7 @@ final class FrameWriter {
   static final int HISTORY_REQUEST = 15;
   static final int HISTORY_RESPONSE = 16;
   static final int FREE_SPACE_REPORT = 17;
+  static final int MEMORY_REPORT = 21;
   static final int PROVEN_POLL_REQUEST = 24;
   static final int CONFIRMING_POLL_RESPONSE = 25;
   static final int LINEAGE_REQUEST = 26;
@@ -189,6 +190,8 @@ final class FrameWriter {
               .writeVarint(status.tenantLimitBytes());
       case Message.FreeSpaceReport report ->
           fields.writeByte(FREE_SPACE_REPORT).writeVarint(report.freeBytes());
+      case Message.MemoryReport report ->
+          fields.writeByte(MEMORY_REPORT).writeVarint(report.limitPermille());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
       case FetchRequest request -> {
         fields.writeByte(FETCH_REQUEST);

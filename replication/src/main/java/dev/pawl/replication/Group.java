@@ -202,6 +202,11 @@ final class Group {
       case Message.LineageReset reset -> lineages.onReset(envelope, reset);
       case Message.FreeSpaceReport report ->
           host.peers.get(envelope.senderId()).freeBytes = report.freeBytes();
+      case Message.MemoryReport report -> {
+        Peer peer = host.peers.get(envelope.senderId());
+        peer.memoryLimitPermille = report.limitPermille();
+        peer.memoryReportExpiryNanos = host.getNowNanos() + host.electionTimeoutNanos;
+      }
       case FetchRequest request -> fetchService.onRequest(envelope, request);
       case Message.HistoryRequest request -> onHistoryRequest(envelope, request);
       case Message.HistoryResponse response ->

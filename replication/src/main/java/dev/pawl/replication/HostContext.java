@@ -5,6 +5,7 @@ import dev.pawl.storage.Storage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,8 @@ final class HostContext {
   boolean isHistoryCopyEnabled;
 
   boolean isFreeSpaceReportEnabled;
+
+  LongSupplier memoryLimitPermille = () -> Long.MAX_VALUE;
 
   /** False while the cluster may have a node that cannot load a salvaged store. */
   boolean isSalvageEnabled;

@@ -118,6 +118,17 @@ final class Leader {
     return freeBytes;
   }
 
+  long getMemoryLimitPermille() {
+    long limitPermille = Long.MAX_VALUE;
+    for (Replicator replicator : replicatorsByNodeId.values()) {
+      Peer peer = host.peers.get(replicator.nodeId);
+      if (host.getNowNanos() < peer.memoryReportExpiryNanos) {
+        limitPermille = Math.min(limitPermille, peer.memoryLimitPermille);
+      }
+    }
+    return limitPermille;
+  }
+
   boolean hasSpace() {
     return hasQuorumWithSpace && host.storage.hasFreeSpace();
   }

@@ -22,7 +22,8 @@ sealed interface Message {
   default boolean isKeepAlive() {
     return this instanceof KeepAlive
         || this instanceof KeepAliveResponse
-        || this instanceof FreeSpaceReport;
+        || this instanceof FreeSpaceReport
+        || this instanceof MemoryReport;
   }
 
   /** Returns whether this is sent on behalf of a membership older than {@code version}. */
@@ -165,6 +166,9 @@ sealed interface Message {
 
   /** A host sends this to each node that it follows, once per heartbeat interval. */
   record FreeSpaceReport(long freeBytes) implements Message {}
+
+  /** Sent while a follower's memory is low; see {@link Replica#getMemoryLimitPermille}. */
+  record MemoryReport(long limitPermille) implements Message {}
 
   /** Asks for one or more commands with their inputs, newest first. */
   record FetchRequest(List<LogPosition> positions) implements Message {}

@@ -17,6 +17,11 @@ final class Peer {
   /** The {@link Scheduler} time of the last such report to the node. */
   long freeSpaceReportNanos;
 
+  /** The value of the node's last {@link Message.MemoryReport}, and until when it holds. */
+  long memoryLimitPermille;
+
+  long memoryReportExpiryNanos = Long.MIN_VALUE;
+
   /** Whether a {@link HistoryCopy} has timed out on the node, which has sent no history since. */
   boolean hasHistoryTimedOut;
 

@@ -34,6 +34,14 @@ public interface Replica {
   }
 
   /**
+   * Returns the thousandths of this group's data from which a tenant is refused, because a follower
+   * is low on memory, or else {@link Long#MAX_VALUE}.
+   */
+  default long getMemoryLimitPermille() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Returns whether the leader proposes faster than its group commits, so that new work should wait
    * where it is. A group that has stopped committing is not congested.
    */

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -333,6 +334,14 @@ public final class ReplicaHost {
 
   public boolean hasSentFrameWithin(int nodeId, long durationMillis) {
     return context.peers.hasSentFrameWithin(nodeId, durationMillis);
+  }
+
+  /**
+   * Has followers report this node's part in {@link Replica#getMemoryLimitPermille}, once every
+   * node understands that.
+   */
+  public void enableMemoryReports(LongSupplier limitPermille) {
+    context.memoryLimitPermille = limitPermille;
   }
 
   /** Returns the size of the entries in memory, with those that are not committed yet. */

@@ -18,6 +18,25 @@ class StorageReportsTest {
   private static final long RESERVE_BYTES = 64 << 20;
 
   @Test
+  void leaderHasTheMemoryLimitOfItsLowestFollowerUntilThatRecovers() {
+    TestCluster group = TestCluster.startGroup(3, 3);
+    TestNode leader = group.waitForLeader();
+    Replica replica = leader.getMachine(TestCluster.GROUP).getReplica();
+    List<TestNode> followers =
+        group.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    group.runFor(5_000);
+    followers.forEach(node -> node.getHost().setFreeSpaceReportEnabled(true));
+
+    followers.getFirst().getHost().enableMemoryReports(() -> 300);
+    group.runFor(5_000);
+    assertThat(replica.getMemoryLimitPermille()).isEqualTo(300);
+
+    followers.getFirst().getHost().enableMemoryReports(() -> Long.MAX_VALUE);
+    group.runFor(2_000);
+    assertThat(replica.getMemoryLimitPermille()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void unappliedEntriesCountAsUsedSpace() {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     HashChainMachine leader = cluster.getNode(1).getMachine(GROUP);

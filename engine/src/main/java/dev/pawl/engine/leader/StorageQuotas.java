@@ -65,7 +65,7 @@ final class StorageQuotas {
   /** See {@link Replica#getTenantLimitBytes}. It is constant between the checks of one message. */
   private long volumeLimitBytes = Long.MAX_VALUE;
 
-  /** Like {@link #volumeLimitBytes}, for the memory that this node's tables and indexes leave. */
+  /** Like {@link #volumeLimitBytes}, for the memory that the replicas' tables and indexes leave. */
   private long memoryLimitBytes = Long.MAX_VALUE;
 
   StorageQuotas(LeaderContext leader) {
@@ -80,11 +80,14 @@ final class StorageQuotas {
 
   void endTurn() {
     volumeLimitBytes = leader.replica().getTenantLimitBytes();
-    double fraction = leader.loop().memory().getTenantLimitFraction();
+    long permille =
+        Math.min(
+            leader.loop().memory().getTenantLimitPermille(),
+            leader.replica().getMemoryLimitPermille());
     memoryLimitBytes =
-        fraction > 1
+        permille == Long.MAX_VALUE
             ? Long.MAX_VALUE
-            : (long) Math.ceil(fraction * (getStoredBytes(streams.getTotal()) + 1));
+            : Math.ceilDiv(permille * (getStoredBytes(streams.getTotal()) + 1), 1_000);
   }
 
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
@@ -167,7 +170,7 @@ final class StorageQuotas {
     }
     return Failure.of(
         ErrorCode.QUOTA_EXCEEDED,
-        ("the memory of the leader of partition %d is nearly full, so it refuses tenants that store %d bytes or more"
+        ("the memory of a replica of partition %d is nearly full, so it refuses tenants that store %d bytes or more"
                 + " in it, and this one stores %d; remove data or streams, or have an operator raise memory-mib")
             .formatted(leader.partitionId(), memoryLimitBytes, storedBytes));
   }

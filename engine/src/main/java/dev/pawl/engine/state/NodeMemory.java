@@ -106,13 +106,15 @@ public final class NodeMemory {
   }
 
   /**
-   * Returns the part of a partition's data from which a tenant is refused. It exceeds 1 until the
-   * last eighth of {@code maxPinnedBytes} fills, and then falls to 0, so the largest tenants stop
-   * first.
+   * Returns the thousandths of a partition's data from which a tenant is refused. They are {@link
+   * Long#MAX_VALUE} until the last eighth of {@code maxPinnedBytes} fills, and then fall from 1,000
+   * to 0, so the largest tenants stop first.
    */
-  public double getTenantLimitFraction() {
-    return Math.max(0, capacities.maxPinnedBytes() - getPinnedBytes())
-        / (capacities.maxPinnedBytes() / 8.0);
+  public long getTenantLimitPermille() {
+    double fraction =
+        Math.max(0, capacities.maxPinnedBytes() - getPinnedBytes())
+            / (capacities.maxPinnedBytes() / 8.0);
+    return fraction > 1 ? Long.MAX_VALUE : (long) Math.ceil(fraction * 1_000);
   }
 
   private long getPinnedBytes() {

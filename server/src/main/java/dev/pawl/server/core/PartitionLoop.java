@@ -10,6 +10,7 @@ import dev.pawl.engine.metrics.Counter;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.replication.ReplicaHost;
@@ -117,6 +118,9 @@ final class PartitionLoop implements NodeLoop {
 
   void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
     forwarding.setCatalog(catalog);
+    if (catalog.isEnabled(ClusterFeature.MEMORY_REPORTS)) {
+      host.enableMemoryReports(engine.getMemory()::getTenantLimitPermille);
+    }
     if (catalog.getRevision() > revision) {
       revision = catalog.getRevision();
       engine.setDefinitions(catalog);

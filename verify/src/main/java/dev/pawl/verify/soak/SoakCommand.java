@@ -23,12 +23,14 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "soak",
     description = {
-      "Let many tenants push their limits on three nodes of 1 GiB, beside an honest one.",
-      "It fails if a node exits or exceeds its memory, if a message of the honest tenant is not"
+      "Let many tenants push their limits on three nodes, beside an honest one.",
+      "It fails if a node exits or exceeds its memory or its accounts, if a message of the honest tenant is not"
           + " applied once, or if that tenant's p99 more than doubles."
     })
 public final class SoakCommand implements Callable<Integer> {
   static final double MAX_P99_RATIO = 2;
+  static final int DEFAULT_MEMORY_MIB = 1024;
+  static final int DEFAULT_PARTITION_COUNT = LocalClusterSpec.getDefaultPartitionCount(3);
 
   @Spec private @Nullable CommandSpec spec;
 
@@ -48,6 +50,12 @@ public final class SoakCommand implements Callable<Integer> {
       description = "Decides what they do (default: random).")
   private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+  @Option(names = "--memory-mib", paramLabel = "N", description = "Of each node (default: 1024).")
+  private int memoryMib = DEFAULT_MEMORY_MIB;
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Their number (default: 63).")
+  private int partitionCount = DEFAULT_PARTITION_COUNT;
+
   @Option(
       names = "--directory",
       paramLabel = "DIR",
@@ -64,7 +72,7 @@ public final class SoakCommand implements Callable<Integer> {
           commandLine, "--tenants must be positive, and --duration from 1s to below 24h");
     }
     PrintWriter out = commandLine.getOut();
-    try (LocalCluster cluster = startCluster(directory)) {
+    try (LocalCluster cluster = startCluster(directory, memoryMib, partitionCount)) {
       SoakRun.Result result = new SoakRun(cluster).run(seed, tenantCount, duration);
       out.printf(
           "seed %d: the honest tenant had %s, and alone %s; at most %d MiB resident; refusals %s%n",
@@ -84,10 +92,12 @@ public final class SoakCommand implements Callable<Integer> {
     }
   }
 
-  static LocalCluster startCluster(Path directory) throws IOException {
+  static LocalCluster startCluster(Path directory, int memoryMib, int partitionCount)
+      throws IOException {
     return LocalCluster.startTemporary(
         directory,
         LocalClusterSpec.ofNodes(3)
-            .withSetting("memory-mib", Integer.toString(SoakRun.MEMORY_MIB)));
+            .withPartitionCount(partitionCount)
+            .withSetting("memory-mib", Integer.toString(memoryMib)));
   }
 }

@@ -22,7 +22,6 @@ import java.util.concurrent.Future;
  * a restart and their removal.
  */
 final class SoakRun {
-  static final int MEMORY_MIB = 1024;
 
   /** {@code violations} omits the latency, which depends on the machine. */
   record Result(
@@ -123,10 +122,11 @@ final class SoakRun {
     cluster.getNodeIds().stream()
         .filter(id -> cluster.findProcess(id).isEmpty())
         .forEach(id -> violations.add("node " + id + " has exited"));
-    if (peakResidentBytes >> 20 > MEMORY_MIB) {
+    long memoryMib = cluster.getConfig(1).resources().memoryBytes() >> 20;
+    if (peakResidentBytes >> 20 > memoryMib) {
       violations.add(
           "a node had %d MiB resident, over its memory-mib of %d"
-              .formatted(peakResidentBytes >> 20, MEMORY_MIB));
+              .formatted(peakResidentBytes >> 20, memoryMib));
     }
     if (load.getRefusalCounts().containsKey(ErrorCode.INTERNAL)) {
       violations.add("a request failed with INTERNAL");

@@ -17,7 +17,9 @@ class SoakTest {
   @BeforeAll
   @Timeout(600)
   static void runSoak(@TempDir Path directory) throws Exception {
-    try (LocalCluster cluster = SoakCommand.startCluster(directory)) {
+    try (LocalCluster cluster =
+        SoakCommand.startCluster(
+            directory, SoakCommand.DEFAULT_MEMORY_MIB, SoakCommand.DEFAULT_PARTITION_COUNT)) {
       result = new SoakRun(cluster).run(1, Abuse.values().length, Duration.ofSeconds(16));
     }
   }
