@@ -15,3 +15,5 @@ that accepts only those fingerprints. So the host is still verified, by a record
 
 The design named only the epochs of replaced secrets. An authority can be replaced without the secret, so the notices also take turns with the current one; the test has both cases, and one with another fingerprint.
 A node that last ran below cluster version 4 has no pin.
+
+On four real processes with TLS, node 1 was removed, the others got certificates of a new authority, and node 1 returned with its earlier disk and certificate. It could reach no peer, and still refused clients as obsolete.

@@ -52,3 +52,6 @@ Without a planted bug, one of 500 seeds failed: the audit sent each message once
 
 On real processes, the reproduction of core/03 expected the resend to repair both streams, which no design can. Its strict copy resends right after the override, and requires the refusal, both streams held, no count above 2 and a third stream that serves.
 It then restores the tenant, resends, and requires the original counts. Its control, in which the accepted loss loses nothing, is unchanged, and nothing is held.
+
+Four real nodes were also upgraded one at a time from 0.2.0 under a pipeline, with a removal and an accepted loss in the mixed cluster, and two nodes going back. Every count stayed exact, and the rise to cluster version 4 held nothing.
+The next loss held both streams, and a backup of them restored the hold.

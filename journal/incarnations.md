@@ -32,3 +32,8 @@ About 30 bytes in the catalog and in each handshake per override, of which the i
 `DataLossTest.incarnationThatMayReuseIdsRefusesThoseOfItsSibling` replaces the expected failure that required distinct ids. It requires that the ids do collide, and that the change id and the node are refused, also at that node's next start;
 it failed without the node's check. `nodeOfASiblingIncarnationRejoinsIfNoneOfItsIdsIsReused`, `ClusterBindingTest` and `ClientConnectionTest` have the rest.
 The simulator does not produce siblings, since its survivor has always stored the last epoch.
+
+## A suspicion that did not hold
+
+A Kafka source can crash when its last commit still has `ANY_HISTORY_ID`, so that a later restore seems to change nothing for it. But such a commit precedes the first send, so its offset precedes every record that the restore can have lost.
+`RestoredSourceTest.commitFromBeforeTheFirstSendHidesNoLossOfARestore` passed unchanged: each record applies once, or an error names the offsets that Kafka has dropped.

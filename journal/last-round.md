@@ -33,7 +33,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 - **Timers:** an outage note that an older release never closes, or that a new leader drops before its catalog has the stream; reads while that note waits for a full volume.
 - **Memory and space:** forwarding's `ANSWER` frames, which are in no pool; `UsageTotals` when streams are created and removed repeatedly; storage quotas at their defaults; queue reserves after repeated failovers; a wait of 57 s after a burst of 4 MiB outputs (`CheckpointThrottle`); 15 tenants whose idempotency keys take all marks; the output permit in both suspension slots; `pawl verify soak` on one small volume.
 - **Versions:** the limits of 800 and 1,000 entries; generators that are seeded through WASI during the warm-up; gaps in a source's mark (known/09).
-- **Kafka and MQTT:** a commit with `ANY_HISTORY_ID` before a crash and a restore; a reset with no copy of the checkpoint; a sink whose cursor topic loses every record; lost commit or abort markers; a broker that is restored from a snapshot; a sink beside clients10/03's fault; a static member that is replaced while it joins; changed routing; the bridge's spool after a tenant is recreated.
+- **Kafka and MQTT:** a reset with no copy of the checkpoint; a sink whose cursor topic loses every record; lost commit or abort markers; a broker that is restored from a snapshot; a sink beside clients10/03's fault; a static member that is replaced while it joins; changed routing; the bridge's spool after a tenant is recreated.
 - **Clients:** `pawl outputs` into a socket; Rust's `wasm32-wasip1`.
 - **Operator's tools:** a full rotation under load; S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; cluster-wide tokens in a restore after an accepted loss; an idle leader with an untrusted clock during a restore; the owner of the file that `node add` rewrites.
 

@@ -71,6 +71,39 @@ class RestoredSourceTest extends ConnectorTestBase {
     waitForRounds(route, 2);
   }
 
+  /**
+   * The source crashes before its first commit with a history id, so it seems to have sent nothing.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"early-kept", "early-dropped"})
+  void commitFromBeforeTheFirstSendHidesNoLossOfARestore(String name) throws Exception {
+    Route route = createStream(name);
+    String routing = "--stream=" + route;
+    TopicPartition partition = createPartition(name);
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, routing);
+    String backupId = createBackup();
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, routing);
+    Checkpoint last = Checkpoint.parse(kafka.fetchCommit(name, partition));
+    Checkpoint first =
+        Checkpoint.createFirst(last.topicId(), 0)
+            .withRouting(last.delivery().routing())
+            .withBound(last.delivery().bound());
+    kafka.commitOffset(name, partition, first.toKafkaOffset());
+
+    replaceTenant(backupId, name);
+
+    if (name.equals("early-dropped")) {
+      kafka.deleteRecordsBefore(partition, 2 * KEY_COUNT);
+      checkFailure(startSource(name, routing), "{early-dropped-0=0} to 99");
+    } else {
+      writeRounds(partition, "", 3, 3);
+      startSource(name, routing);
+      waitForRounds(route, 1, 2, 3);
+    }
+  }
+
   @Test
   void offsetThatIsSetBeforeTheFirstStartIsNoLoss() throws Exception {
     Route route = createStream("preset");

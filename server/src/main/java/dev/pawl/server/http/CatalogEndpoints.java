@@ -212,6 +212,7 @@ final class CatalogEndpoints {
   private static Row describeStream(StreamDefinition stream) {
     return new Row()
         .add("name", stream.name())
+        .add("is_held_after_loss", stream.isHeldAfterLoss())
         .add("modules", stream.modules().stream().map(CatalogEndpoints::describeModule).toList());
   }
 

@@ -1114,9 +1114,10 @@ components:
         changed: { type: boolean, description: "False if the module was in the requested state already." }
     Stream:
       type: object
-      required: [name, modules]
+      required: [name, is_held_after_loss, modules]
       properties:
         name: { type: string }
+        is_held_after_loss: { type: boolean, description: "Whether it refuses messages, because a loss of data has left its pipeline inconsistent" }
         modules: { type: array, items: { $ref: "#/components/schemas/Module" } }
     StreamList:
       type: object
