@@ -44,6 +44,8 @@ a restore of 0.2.0's backup onto another partition count: 360 outputs, once each
 ## Costs
 
 - After a crash, a namesake's first records in a partition are dead letters if they are within a minute's traffic of the crash and already in the topic. Release 0.2.0 had a window of 50 ms, and bound idle streams every 5 s. This also hits a stream that was recreated long before, if that partition has had no record for it.
+- A partition that has read nothing in the last minute delivers nothing during a rebalance, where 0.2.0 went on for `session.timeout.ms`. `SourceShutdownTest` relied on that, and now sends records first. A minimum lead would
+  avoid it, but would keep the window above open for as long as a quiet partition takes to pass it.
 - A restored namesake that had no start for a partition gets dead letters where 0.2.0 applied the records.
 - A source no longer writes its limit 20 times a second, nor lists all streams every 5 s. It commits early, at most every 20 ms, only when it reaches its bound.
 - Both connectors need `DescribeConfigs` on their compacted topic, to refuse one with retention.

@@ -54,15 +54,22 @@ class SourceShutdownTest extends ConnectorTestBase {
       waitForCommitAtEnd("stalled", new TopicPartition("stalled", index));
     }
     waitUntil("both sources have a partition", () -> countAssignedMembers("stalled") == 2);
+    // A source delivers during a rebalance only as many records as it has recently read.
+    List<TopicPartition> partitions =
+        List.of(new TopicPartition("stalled", 0), new TopicPartition("stalled", 1));
+    for (TopicPartition partition : partitions) {
+      writeRounds(partition, "", 1, 20);
+      waitForCommitAtEnd("stalled", partition);
+    }
     paused.sendSignal("STOP");
     Files.writeString(getLogFile(), "");
     ChildJvm joining = startNamedSource("stalled", "stalled", routing, 1);
     waitUntil("a commit is refused", () -> getLogText().contains("will commit its offsets later"));
     joining.sendSignal("STOP");
-    List<TopicPartition> partitions =
-        List.of(new TopicPartition("stalled", 0), new TopicPartition("stalled", 1));
-    partitions.forEach(partition -> writeRounds(partition, "", 1, 1));
-    waitForRounds(route, 1);
+    partitions.forEach(partition -> writeRounds(partition, "", 21, 21));
+    waitUntil(
+        "one partition's round 21 is applied",
+        () -> readUncommittedOutputs(route).size() == 41 * InputFeeder.KEY_COUNT);
 
     source.sendSignal("TERM");
     Thread.sleep(Duration.ofSeconds(1)); // The first attempt at the final commit is refused.
@@ -76,7 +83,7 @@ class SourceShutdownTest extends ConnectorTestBase {
       assertThat(partitions)
           .as("committed offsets")
           .map(partition -> kafka.fetchCommittedOffset("stalled", partition))
-          .contains((long) InputFeeder.KEY_COUNT);
+          .contains(21L * InputFeeder.KEY_COUNT);
     }
   }
 }
