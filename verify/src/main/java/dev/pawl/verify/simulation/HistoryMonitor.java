@@ -113,7 +113,7 @@ final class HistoryMonitor {
   private boolean mayLackHistory() {
     return hasBudgetEnded
         || hasAcceptedLoss
-        || cluster.getMachines().stream().anyMatch(machine -> machine.getDisk().hasLackedSpace());
+        || cluster.getMachines().stream().anyMatch(Machine::mayHaveExpiredHistory);
   }
 
   private static final class FirstEntryFinder implements GroupLog.HistoryVisitor {

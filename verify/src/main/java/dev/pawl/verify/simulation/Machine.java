@@ -126,6 +126,10 @@ final class Machine implements Scheduler {
     }
   }
 
+  boolean mayHaveExpiredHistory() {
+    return retention.mayHaveExpiredHistory();
+  }
+
   void wipeDisk() {
     disk.wipe();
     cluster.getHistoryMonitor().onDataLost();

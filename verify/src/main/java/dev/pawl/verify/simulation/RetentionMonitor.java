@@ -28,6 +28,7 @@ final class RetentionMonitor {
   private final Machine machine;
   private final StorageConfig config;
   private final HistoryMonitor history;
+  private final long startMillis;
   private long minClockErrorMillis;
   private long maxClockErrorMillis;
 
@@ -37,6 +38,7 @@ final class RetentionMonitor {
     this.environment = environment;
     this.machine = machine;
     this.config = config;
+    startMillis = environment.getEpochMillis() - Machine.MAX_CLOCK_OFFSET_MILLIS;
   }
 
   void recordClockError(long errorMillis) {
@@ -68,15 +70,9 @@ final class RetentionMonitor {
       return;
     }
     history.onHistoryExpired();
-    long sizeBytes =
-        sumBytes(segments)
-            + sumBytes(files.stream().filter(file -> hasSuffix(file, CHUNK_SUFFIX)).toList());
-    // Both the write and the removal may have been dated by a wrong clock.
-    long maxAgeMillis =
-        machine.getEpochMillis()
-            - getWriteMillis(path, files)
-            + 2 * (maxClockErrorMillis - minClockErrorMillis);
-    if (sizeBytes <= config.historyBytes() && maxAgeMillis < config.historyAge().toMillis()) {
+    long sizeBytes = sumBytes(segments) + sumBytes(filterBySuffix(files, CHUNK_SUFFIX));
+    long maxAgeMillis = getMaxAgeMillis(getWriteMillis(path, files));
+    if (!exceedsBudget(sizeBytes, maxAgeMillis)) {
       Violation violation =
           Invariant.HISTORY_IS_RETAINED.createViolation(
               "%s removed %s at an age of at most %d ms, with %d bytes of history and %s",
@@ -87,6 +83,29 @@ final class RetentionMonitor {
             throw violation;
           });
     }
+  }
+
+  /** A node stops reading expired history some time before it removes those files. */
+  boolean mayHaveExpiredHistory() {
+    List<Path> files = machine.getDisk().listFiles(WAL_DIRECTORY);
+    long sizeBytes =
+        sumBytes(filterBySuffix(files, SEGMENT_SUFFIX))
+            + sumBytes(filterBySuffix(files, CHUNK_SUFFIX));
+    return machine.getDisk().hasLackedSpace()
+        || exceedsBudget(sizeBytes, getMaxAgeMillis(startMillis));
+  }
+
+  private boolean exceedsBudget(long sizeBytes, long ageMillis) {
+    return sizeBytes > config.historyBytes() || ageMillis >= config.historyAge().toMillis();
+  }
+
+  /** Both the write and the removal may have been dated by a wrong clock. */
+  private long getMaxAgeMillis(long writeMillis) {
+    return machine.getEpochMillis() - writeMillis + 2 * (maxClockErrorMillis - minClockErrorMillis);
+  }
+
+  private static List<Path> filterBySuffix(List<Path> files, String suffix) {
+    return files.stream().filter(file -> hasSuffix(file, suffix)).toList();
   }
 
   /** A chunk ends with the CRC32C of its other bytes. */
