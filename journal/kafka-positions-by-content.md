@@ -19,7 +19,7 @@ Compaction under an earlier policy hid records that a restore needed (kafka6/01)
 
 ## What the model found
 
-`SourcePositionsTest` runs the real classes on `ModelLog`, in five mixes of crashes, elections, truncations, reused offsets, retention, compaction and losses in Pawl. Each has 2,000 seeds in the suite, and passed 100,000. It found five holes in my first version:
+`SourcePositionsTest` runs the real classes on `ModelLog`, in five mixes of crashes, elections, truncations, reused offsets, retention, compaction and losses in Pawl. Each has 2,000 seeds in the suite, and passed 100,000 before the last change below. It found five holes in my first version:
 
 | Seed | Hole | Change |
 |---|---|---|
@@ -58,3 +58,5 @@ Kafka 4.4 raises the epoch after a power loss, so `RestoredBrokerTest` restores 
 | Lost transaction markers | Does not show. A lost abort was handled, and outputs whose commit is lost are reported | Tested in `SinkRecoveryTest` |
 
 The fault run met the harmless twin of J8 at once, in an idle partition of its safe topic. Its checker now allows that one error if the log starts at the committed offset, and excuses no record for it.
+A later run made 19 dead letters in the safe topic, just before the end of an epoch. I had merged two caches in `PartitionLog`, so the end of a still growing epoch was kept, and later marks looked lost.
+The model had missed that, since it allowed dead letters in every mix and never reopened a stream. It now does neither, and failed at `HARMLESS` 421 before the fix.

@@ -53,6 +53,9 @@ class PartitionLog {
 
   private final KafkaCluster kafka;
   private final TopicPartition partition;
+  private final Map<Integer, Boolean> presenceByEpoch = new HashMap<>();
+
+  /** Only those of ended epochs, since the current one grows. */
   private final Map<Integer, Long> endsByEpoch = new HashMap<>();
 
   /** The leader has had this position, or has given no usable answer if it is {@code NONE}. */
@@ -162,17 +165,18 @@ class PartitionLog {
    * ErrorCode#UNAVAILABLE} if the broker that answers has not reached {@code epoch}.
    */
   boolean hasEpoch(int epoch) {
-    return LogPosition.getEpoch(getCachedEpochEnd(epoch)) == epoch;
+    return presenceByEpoch.computeIfAbsent(
+        epoch, _ -> LogPosition.getEpoch(fetchEpochEndOnce(epoch)) == epoch);
   }
 
   /** Like {@link #hasEpoch}, for the record at {@code position}, whose epoch must have ended. */
   boolean hasRecordOfEndedEpoch(long position) {
-    return getCachedEpochEnd(LogPosition.getEpoch(position)) > position;
+    return endsByEpoch.computeIfAbsent(LogPosition.getEpoch(position), this::fetchEpochEndOnce)
+        > position;
   }
 
-  private long getCachedEpochEnd(int epoch) {
-    return endsByEpoch.computeIfAbsent(
-        epoch, _ -> tryFetchEpochEnd(epoch).orElseThrow(() -> createStaleLeaderError(epoch)));
+  private long fetchEpochEndOnce(int epoch) {
+    return tryFetchEpochEnd(epoch).orElseThrow(() -> createStaleLeaderError(epoch));
   }
 
   /**

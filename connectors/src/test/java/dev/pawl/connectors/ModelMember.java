@@ -76,6 +76,7 @@ final class ModelMember {
   private Stream stream;
   private List<SourceMark> marks;
   private RecordFilter filter;
+  private PendingRecord lastDelivered;
 
   /** The history id whose loss an error has reported, or null. */
   Long reportedHistoryId;
@@ -126,10 +127,19 @@ final class ModelMember {
           }
         }
       }
-      queue.removeFirst();
+      lastDelivered = queue.removeFirst();
     }
     if (queue.isEmpty()) {
       filter.verifyMarksBefore(progress.getReadPosition());
+    }
+  }
+
+  /** The answer to the last record is lost, so the source opens again and repeats it. */
+  void loseAnswer() {
+    if (lastDelivered != null && filter.getUnverifiedPosition() == LogPosition.NONE) {
+      queue.addFirst(lastDelivered);
+      lastDelivered = null;
+      filter = null;
     }
   }
 
@@ -187,6 +197,7 @@ final class ModelMember {
   private void start(Resumption resumption) {
     progress = new PartitionProgress("model", log.open(), resumption, _ -> {});
     queue.clear();
+    lastDelivered = null;
     filter = null;
   }
 }

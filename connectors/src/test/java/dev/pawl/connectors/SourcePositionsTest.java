@@ -85,6 +85,9 @@ class SourcePositionsTest {
         member.getProgress().checkLeaderEpoch(log.getEpoch());
         member.getProgress().checkHistory(stream.historyId);
         member.deliver(stream, random.nextInt(30), deadLetterIds::add);
+        if (random.nextInt(4) == 0) {
+          member.loseAnswer();
+        }
         if (random.nextBoolean()) {
           member.tryCommit(/* isClosing= */ false);
         }
@@ -184,6 +187,9 @@ class SourcePositionsTest {
 
       String description = "seed %d with %s".formatted(seed, model.faults);
       assertThat(model.stream.appliedIds).as(description).doesNotHaveDuplicates();
+      if (!mix.faults.contains(Fault.UNCLEAN_ELECTION)) {
+        assertThat(model.deadLetterIds).as(description).isEmpty();
+      }
       if (isComplete) {
         completedCount++;
         model.stream.appliedIds.forEach(model.expectedIds::remove);
