@@ -34,7 +34,8 @@ current binary is from before cluster version 4. A deploy ends that, and a deplo
 ## Wrong guesses
 
 - I took a declaration to be free of guesses. But the first layout of an undeclared module is 1, and 0.2.0 gave many modules layout 2. An author who declares such a number to *start* a conversion would silently get none.
-  That is now refused, unless the current binary is the one that introduced the inferred layout, where adding the declaration to the same source is the expected step. In that one case the mistake is still possible.
+  That is refused. At first there was an exception for the layout that the current binary had introduced, so that an author could just add the declaration to the same source. A model-run test used it to skip a conversion, so it is gone.
+- The same test imported a listing after `--reset-state` into a binary with a newer layout. The reset had dropped the listing's version, and an unknown version passed for the current one. A module that declares its layout now refuses it.
 - A lost version used to count as a layout of its own number. That would collide with a declared number, so it is now unknown unless its partition stored the layout.
 - The first test for whether to count looked only at retained versions. A lost layout then blocked a deploy or not, depending on unrelated versions. `LayoutsTest` found it.
 

@@ -31,7 +31,7 @@ SplitMix64 is invertible, so one value revealed the rest of its callback's. The 
 - Seeds are now drawn at the first value, at every level. Before, each callback took 8 bytes from `SecureRandom`, used or not.
 - A callback that draws logs 32 bytes instead of 8. One that does not logs nothing, as before.
 - The JDK's cipher refuses to encrypt twice in a row with one key and nonce, which a repeated replay does. Decryption gives the same key stream.
-- A rebuild pads a short recorded seed with zeros, and cuts a long one, so it works across levels in both directions.
+- The seed's size chooses the generator. At first the module's level did, and a model-run test found that a rebuild after the upgrade then changed every recorded value.
 - A rebuild's callback that recorded no seed still gets one from its log position. A secret one would make two rebuilds differ; the manual says so.
 
 `random_get` could seed a generator in the warm-up, which then repeated in every callback. Routing it through `drawSeed` would have left `random_u64`, which can seed one just as well.

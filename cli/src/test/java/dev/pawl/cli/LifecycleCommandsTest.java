@@ -82,6 +82,11 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
       InstanceImport beforeReset = startImport(client);
       deployAppender('!', "--reset-state").assertSuccess();
       assertThatThrownBy(beforeReset::finish).hasMessageContaining("was reset or created again");
+
+      String script = "export const stateVersion = 2; export function onMessage() {}";
+      run("module", "deploy", module, writeFile("rule.js", script).toString(), "--reset-state")
+          .assertSuccess();
+      run("instance", "import", module, "--file", file).assertFailure("its layout is unknown");
     }
   }
 

@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutputTopic implements AutoCloseable {
   private static final String ID_HEADER = "pawl-id";
+
+  /** The id that a restored output would have by its position, which cursors compare. */
+  private static final String POSITION_HEADER = "pawl-position";
+
   private static final String SINK_HEADER = "pawl-sink";
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
@@ -100,6 +104,13 @@ final class OutputTopic implements AutoCloseable {
         .add("pawl-stream", new Route(output.tenant(), output.stream()).toString().getBytes(UTF_8))
         .add("pawl-module", output.module().getBytes(UTF_8))
         .add(SINK_HEADER, sinkName.getBytes(UTF_8));
+    if (!output.originalId().isEmpty()) {
+      record
+          .headers()
+          .add(
+              POSITION_HEADER,
+              Output.formatId(output.partition(), output.sequence()).getBytes(UTF_8));
+    }
     return record;
   }
 
@@ -344,7 +355,9 @@ final class OutputTopic implements AutoCloseable {
     return new Entry(
         record.partition(),
         record.offset(),
-        requireNonNullElse(getHeader(record, ID_HEADER), ""),
+        requireNonNullElse(
+            getHeader(record, POSITION_HEADER),
+            requireNonNullElse(getHeader(record, ID_HEADER), "")),
         record.leaderEpoch().orElse(LogPosition.NO_EPOCH));
   }
 

@@ -69,7 +69,10 @@ final class SinkTransaction {
       } else if (write.output != null) {
         entries.add(
             new Entry(
-                partition, write.offset, write.output.getId(), ends.get(partition).leaderEpoch()));
+                partition,
+                write.offset,
+                Output.formatId(write.output.partition(), write.output.sequence()),
+                ends.get(partition).leaderEpoch()));
       }
     }
     return entries;

@@ -22,7 +22,8 @@ final class WrittenOutputs {
   private final Set<OutputId> ids = new HashSet<>();
 
   /**
-   * Adds the output whose {@link Output#getId} is {@code text}, unless {@code cursor} is past it.
+   * Adds the output whose {@link Output#formatId} is {@code text}, unless {@code cursor} is past
+   * it.
    */
   void addIfAfter(String text, @Nullable Cursor cursor) {
     String[] fields = text.split("-", 2);

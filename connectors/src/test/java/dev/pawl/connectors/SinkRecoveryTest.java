@@ -203,6 +203,35 @@ class SinkRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
+  void restoredOutputThatWasCommittedWithoutItsCursorIsNotRepeated() throws Exception {
+    Route route = createStream("restored");
+    createPartition("restored");
+    copyOutput(route, "first");
+    Output output = emitOutput(route, "committed");
+    String originalId = Output.formatId(output.partition(), 1);
+    Output restored =
+        new Output(
+            output.partition(),
+            output.sequence(),
+            output.tenant(),
+            output.stream(),
+            output.module(),
+            output.key(),
+            output.generation(),
+            output.timeMillis(),
+            output.payload(),
+            originalId);
+    try (var producer = kafka.getClients().createProducer(Map.of());
+        OutputTopic topic = new OutputTopic(kafka.getClients(), "restored", "restored")) {
+      producer.send(topic.createRecord(restored)).get();
+    }
+
+    copyOutput(route, "last");
+
+    assertThat(readOutputIds("restored")).hasSize(3).containsOnlyOnce(originalId);
+  }
+
+  @Test
   void acceptedLossDoesNotCoverLaterLossAtTheSameOffset() throws Exception {
     Route route = createStream("twice");
     createPartition("twice");

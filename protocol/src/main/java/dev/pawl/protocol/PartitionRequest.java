@@ -291,7 +291,12 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       Optional<ModuleDefinition.Version> named = module.findVersion(moduleVersion);
       int layout = named.map(ModuleDefinition.Version::layout).orElse(defaultLayout);
       ModuleDefinition.Version target = module.getVersion(module.getTargetVersion(key));
-      if (layout != target.layout()) {
+      if (moduleVersion != 0 && named.isEmpty() && target.declaresLayout()) {
+        throw new PawlException(
+            ErrorCode.GENERATION_MISMATCH,
+            "a state has module_version %d, which module %s does not have, so its layout is unknown; if it has layout %d, remove the field"
+                .formatted(moduleVersion, module.name(), target.layout()));
+      } else if (layout != target.layout()) {
         throw new PawlException(
             ErrorCode.GENERATION_MISMATCH,
             "a state has layout %d, but its key runs version %d of module %s, which has layout %d; %s"

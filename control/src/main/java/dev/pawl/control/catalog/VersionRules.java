@@ -95,7 +95,8 @@ public final class VersionRules {
     } else if (code.exportsUpgrade() && mayBeChosenByMistake(versions, layout)) {
       throw RolloutRules.createRefusal(
           ("state_version is %d, which an earlier binary has without declaring it, so on_upgrade would"
-                  + " not run on its states; declare %d to convert them, or remove on_upgrade")
+                  + " not run on its states; declare %d to convert them, or keep their form: run"
+                  + " 'pawl module migrate', and remove on_upgrade")
               .formatted(
                   layout, versions.stream().mapToLong(Version::layout).max().orElseThrow() + 1));
     }
@@ -105,16 +106,11 @@ public final class VersionRules {
 
   /**
    * Returns whether the module has {@code layout} under a number that no author has chosen, so that
-   * one may take it for unused. The exception is a declaration that is added to the current
-   * binary's own {@code on_upgrade}.
+   * one may take it for unused.
    */
   private static boolean mayBeChosenByMistake(List<Version> versions, int layout) {
     List<Version> owners = versions.stream().filter(it -> it.layout() == layout).toList();
-    if (owners.isEmpty() || owners.stream().anyMatch(Version::declaresLayout)) {
-      return false;
-    }
-    Version first = owners.getFirst();
-    return first.equals(versions.getFirst()) || !first.sha256().equals(versions.getLast().sha256());
+    return !owners.isEmpty() && owners.stream().noneMatch(Version::declaresLayout);
   }
 
   /** Returns the version {@code number} that runs the binary of {@code current} as {@code code}. */

@@ -76,7 +76,7 @@ class VersionRulesTest {
   }
 
   @Test
-  void upgradeToAnInferredLayoutIsRefusedUnlessItReplacesThatLayoutsConverter() {
+  void upgradeToAnInferredLayoutIsRefused() {
     deploy("a", "up1", "b");
     var declared = new StateVersions(2, 1);
     assertThatThrownBy(() -> deployDeclared("up2", declared)).hasMessageContaining("declare 3");
@@ -84,7 +84,8 @@ class VersionRulesTest {
     assertThatThrownBy(() -> deployDeclared("up2", declared)).hasMessageContaining("declare 3");
 
     rollBack(2);
-    deployDeclared("up2", declared);
+    assertThatThrownBy(() -> deployDeclared("up2", declared)).hasMessageContaining("declare 3");
+    deployDeclared("c", declared);
   }
 
   @Test

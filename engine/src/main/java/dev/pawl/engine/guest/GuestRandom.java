@@ -9,9 +9,9 @@ import javax.crypto.spec.ChaCha20ParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * The random values of one callback at a time. They are the ChaCha20 key stream of its seed, with a
- * zero nonce and counter, as little-endian integers. Replay depends on that, and on SplitMix64 for
- * modules that have no {@linkplain dev.pawl.sandbox.GuestModule#hasSecureRandom secure generator}.
+ * The random values of one callback at a time. A seed of 32 bytes gives its ChaCha20 key stream,
+ * with a zero nonce and counter, as little-endian integers, and one of 8 bytes gives SplitMix64.
+ * Replay depends on both. So a recorded seed gives the same values in every module version.
  */
 final class GuestRandom {
   private static final String ALGORITHM = "ChaCha20";
@@ -22,7 +22,7 @@ final class GuestRandom {
   private final Cipher cipher;
   private final byte[] block = new byte[ZERO_BLOCK.length];
   private byte[] seed = Bytes.EMPTY;
-  private boolean isSecure;
+  private int newSeedBytes;
   private long valueCount;
 
   GuestRandom() {
@@ -34,7 +34,7 @@ final class GuestRandom {
   }
 
   void startCallback(boolean isSecure) {
-    this.isSecure = isSecure;
+    newSeedBytes = isSecure ? Invocation.SECURE_SEED_BYTES : Long.BYTES;
     valueCount = 0;
   }
 
@@ -46,9 +46,9 @@ final class GuestRandom {
   long drawValue(Invocation invocation) {
     long index = valueCount++;
     if (index == 0) {
-      seed = invocation.drawSeed(isSecure ? Invocation.SECURE_SEED_BYTES : Long.BYTES);
+      seed = invocation.drawSeed(newSeedBytes);
     }
-    if (!isSecure) {
+    if (seed.length == Long.BYTES) {
       return SplitMix.mix(Bytes.getLong(seed, 0) + valueCount * SplitMix.INCREMENT);
     }
     int offset = (int) (index * Long.BYTES % block.length);

@@ -4,7 +4,6 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.Trap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -103,10 +102,10 @@ public final class Invocation {
     return this;
   }
 
-  /** Returns a new seed, or the recorded one, which is cut or padded with zeros to the size. */
+  /** Returns a new seed of {@code sizeBytes}, or the recorded one. A missing one counts as 0. */
   public byte[] drawSeed(int sizeBytes) {
     if (seedSource == null) {
-      return Arrays.copyOf(seed, sizeBytes);
+      return seed.length == 0 ? new byte[Long.BYTES] : seed;
     } else if (seedIndex == drawnSeeds.size() || drawnSeeds.get(seedIndex).length != sizeBytes) {
       drawnSeeds.add(seedIndex, new byte[sizeBytes]);
       seedSource.nextBytes(drawnSeeds.get(seedIndex));

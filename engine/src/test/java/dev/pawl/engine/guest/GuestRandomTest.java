@@ -53,6 +53,9 @@ class GuestRandomTest {
     assertThat(drawHex(invocation, isSecure, 20)).isNotEqualTo(firstValues);
     assertThat(drawHex(invocation.setRecordedValues(1, 0, seed), isSecure, 20))
         .isEqualTo(firstValues);
+    assertThat(drawHex(invocation, !isSecure, 20))
+        .as("in a rebuild at another level")
+        .isEqualTo(firstValues);
     drawHex(invocation, isSecure, 0);
     assertThat(random.getUsedSeed()).isEmpty();
   }
