@@ -21,7 +21,7 @@ The frames of one large commit still overlap, and share one confirming frame. On
 ## Cost
 
 A second fsync and 4 KiB of WAL per commit, for groups with one voter. No format changes: the frame is the idle mark that 0.2.0 writes.
-The change adds about 60 lines.
+On one node, `zipf` at 30,000 messages/s wrote 380 disk bytes per message instead of 332, in one run each on a loaded machine. The change adds about 60 lines.
 
 ## Test
 

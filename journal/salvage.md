@@ -31,5 +31,5 @@ Referenced entries that are intact are not used, since the log is deleted with t
 
 ## Cost and test
 
-About 330 lines, none deleted, and no cost without an accepted loss. `SalvageTest` runs whole nodes: with one, two and three damaged replicas, with a node that returns afterwards with its old data, and with a damaged row. It then reads every key under each leader, before and after a flush.
-With the salvage disabled, the four cases that expect the older keys fail. It replaces `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry`, which expected the runs to stay in place, and did not read them.
+383 lines added and 18 deleted, and no cost without an accepted loss. `SalvageTest` runs whole nodes: with one, two and three damaged replicas, with a node that returns afterwards with its old data, and with a damaged row. It then reads every key under each leader, before and after a flush.
+On three real processes, two emptied disks and a damaged log left all 40 idle keys, and a list of the 8 busy ones. With the salvage disabled, the four cases that expect the older keys fail. It replaces `LogReferencesTest.lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry`, which expected the runs to stay in place, and did not read them.
