@@ -101,6 +101,7 @@ class CommandTargetTest {
         (admin, tenant) -> admin.deployModule(tenant, STREAM, MODULE, OTHER_WASM, true);
     return List.of(
         createScenario("remove tenant", TenantFixture::replaceTenant, Admin::removeTenant),
+        createScenario("accept loss", TenantFixture::replaceTenant, Admin::acceptLoss),
         createScenario(
             "set quota",
             TenantFixture::replaceTenant,
