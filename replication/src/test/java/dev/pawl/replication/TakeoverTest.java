@@ -149,9 +149,7 @@ class TakeoverTest {
     cluster.network.hold(it -> it.receiverId() == a.id && it.hasMembership(Membership::isJoint));
     b.getHost().setTargetMembership(GROUP, List.of(b.id, a.id, d.id), List.of(), 1);
     cluster.waitUntil("D is joint", () -> d.getStatus(GROUP).membership().isJoint());
-    d.setPaused(true);
     rollBackWinner();
-    d.setPaused(false);
     cluster.runFor(3_000);
     assertThat(cluster.findLeader(GROUP)).isEmpty();
 
@@ -207,9 +205,8 @@ class TakeoverTest {
 
   private void takeOverFromIsolatedB() {
     cluster.network.heal();
-    cluster.network.isolate(b);
+    List.of(b, d).forEach(cluster.network::isolate);
     takeOver(a);
-    cluster.network.hold(it -> it.involves(d));
     cluster.commitCommands(5);
   }
 
