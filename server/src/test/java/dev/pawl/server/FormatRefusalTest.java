@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Changes one format version in the fixture. The node must name it, stop, and keep the data. */
 @Timeout(300)
 class FormatRefusalTest {
-  private static final int NEWER_VERSION = 3;
+  private static final int NEWER_VERSION = 4;
   private static final byte[] NEWER_VALUE = {NEWER_VERSION};
   private static final int WAL_VERSION_OFFSET = 4;
   private static final int WAL_CHECKSUM_OFFSET = 28;
@@ -86,7 +86,7 @@ class FormatRefusalTest {
       }
     }
     writeVersion(manifest, NEWER_VERSION, 0, (int) Files.size(manifest) - Integer.BYTES);
-    checkFilesAreRefused("MANIFEST", "3");
+    checkFilesAreRefused("MANIFEST", String.valueOf(NEWER_VERSION));
   }
 
   @ParameterizedTest
@@ -152,7 +152,7 @@ class FormatRefusalTest {
                 throw node.awaitFatalError();
               }
             })
-        .hasMessageMatching(createRefusalPattern(subject, "3"));
+        .hasMessageMatching(createRefusalPattern(subject, String.valueOf(NEWER_VERSION)));
     assertThat(directory.resolve("damaged-1")).doesNotExist();
     assertThat(directory.resolve("data/DAMAGED")).doesNotExist();
   }
