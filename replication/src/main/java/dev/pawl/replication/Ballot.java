@@ -68,10 +68,16 @@ final class Ballot {
     return missingIds.stream().anyMatch(answeredIds::contains) ? List.of() : missingIds;
   }
 
-  /** Returns the flagged ones of those replicas, if too few of the others have voted. */
+  /**
+   * Returns the flagged ones of those replicas, if too few of the others have voted. Returns the
+   * flagged voters if the override must be repeated, since a node that it consults does not answer.
+   */
   List<Integer> getBlockingFlaggedIds() {
     List<Integer> replicaIds = getTakeoverReplicaIds();
     Map<Integer, VoterState> states = getStates(_ -> true);
+    if (rules.isAnyHolderOverdue(electorate, answeredIds)) {
+      return rules.getBlockingFlaggedIds(electorate, states);
+    }
     if (QuorumRules.coversTakeover(replicaIds, states, _ -> false)
         || replicaIds.stream()
             .anyMatch(id -> answeredIds.contains(id) && !states.containsKey(id))) {

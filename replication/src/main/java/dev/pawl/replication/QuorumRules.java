@@ -2,6 +2,7 @@ package dev.pawl.replication;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -227,6 +228,17 @@ final class QuorumRules {
     return isAnyLossAccepted(electorate)
         && overrides.getAgeNanos()
             >= LEARNER_DELAY_IN_ELECTION_TIMEOUTS * group.host.electionTimeoutNanos;
+  }
+
+  /**
+   * Returns whether an election under an override has waited for a holder that is no voter, and is
+   * not among {@code answeredIds}. It may have stopped or deleted its replica since the override.
+   */
+  boolean isAnyHolderOverdue(Electorate electorate, Set<Integer> answeredIds) {
+    return mayLearnerCampaign(electorate)
+        && overrides.getHolderIds(group.id).stream()
+            .filter(id -> id != group.host.nodeId && !electorate.isVoter(id))
+            .anyMatch(id -> !answeredIds.contains(id) && !isExcluded(id));
   }
 
   /** Returns whether voters have answered, and each of them satisfies {@code predicate}. */

@@ -156,6 +156,26 @@ class DataLossTest {
         "the move ends", () -> cluster.hasCommittedVoters(GROUP, List.of(1, 2, 4), 1));
   }
 
+  @Test
+  void blockerIsReportedAgainIfAHolderStopsAnsweringAfterTheOverride() {
+    TestCluster cluster = TestCluster.startGroup(4, 3);
+    cluster.network.hold(it -> it.getMessage() instanceof PollResponse);
+    cluster.startMove(List.of(cluster.getNode(1), cluster.getNode(2), cluster.getNode(4)), 1);
+    cluster.runFor(3_000);
+    cluster.getNode(2).loseDisk(GROUP);
+    cluster.getNode(3).loseDisk(GROUP);
+    cluster.getNode(1).restart();
+    cluster.network.heal();
+    assertWaits(cluster, 2, 3);
+
+    cluster.getChecker(GROUP).allowLoss(cluster.applyOverride(List.of(), List.of(2, 3)));
+    cluster.getNode(4).kill();
+    assertWaits(cluster, 2, 3);
+
+    cluster.getChecker(GROUP).allowLoss(cluster.applyOverride(List.of(), List.of(2, 3)));
+    cluster.waitForLeader();
+  }
+
   /** Pauses and isolates node 1, which leads, and commits 10 commands on the others. */
   static void commitWithoutPausedLeader(TestCluster cluster) {
     cluster.network.isolate(cluster.getNode(1));
