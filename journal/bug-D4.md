@@ -13,3 +13,5 @@
 | W3 | B is cut off, A and C commit, C dies and A returns with its earlier disk: the plain override should be refused | Nothing was committed: it must work | Refusing every plain override, which saves no data. Faster marks cannot help, since only A and C could hear them |
 
 A counter outside the data directory returns with a machine's snapshot too. A witness outside the cluster is a fourth node, with the same cases.
+
+Since 0.3.0, this wait follows only the reboot of a machine: see [proven restarts](proven-restarts.md). [The last round](last-round.md) names the current tests.

@@ -8,3 +8,5 @@
   does not help, since a restarted machine's clock may have been stepped, and no monotonic clock spans the restart to show that.
 - **Test.** `FailoverTest.clockStaysTrustedWhenTheOnlyAgreeingPeerStops` and `groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`.
 - **Test of what remains.** `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode`, expected to fail.
+
+Since 0.3.0, this wait follows only the reboot of a machine: see [proven restarts](proven-restarts.md). [The last round](last-round.md) names the current tests.

@@ -10,3 +10,5 @@
 - **Open.** The groups still wait: renew the certificate, or stop node 3 before `proceed-without 3`. The command still succeeds if node 3 sends only to partitions or to other nodes, or with `--accept-data-loss`.
 - **Tests.** `AvailabilityTest.overrideIsRefusedForARunningNodeWithAnExpiredCertificate`. `groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate` is an expected failure, and
   `overrideEndsTheWaitForAStoppedNodeWithAnExpiredCertificate` shows the workaround.
+
+Since 0.3.0, this wait follows only the reboot of a machine: see [proven restarts](proven-restarts.md). [The last round](last-round.md) names the current tests.

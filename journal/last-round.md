@@ -62,7 +62,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients10/01](bug-clients10-01.md) | tried and failed | `VehicleDistanceTest.backlogThatStartsWithAPauseIsInserted` (fails) |
 | [clients10/02](csv-headers.md) | fixed | `InputOptionsTest.rowWithAColumnsNameIsRefusedUnlessItIsDeclaredData` |
 | [clients10/03](bug-clients10-03.md) | fixed | `SourcePositionsTest`, `RestoredBrokerTest`, `ReusedOffsetTest` |
-| [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode` (fails) |
+| [core2/07](bug-core2-07.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRebootsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` |
 | [core2/11](bug-core2-11.md) (D7) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure`, `SequenceReuseTest` |
 | [core8/01](bug-core8-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute`, `HistoryCopyWaitTest.outagesOfEachReplicaInTurnLoseNoInput` |
@@ -73,7 +73,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core10/03](bug-core10-03.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` |
 | [core10/06](bug-core10-06.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.outageOfTheNewNodeBeyondTheReplacementTimeoutKeepsTheFormerReplica` |
 | [core/03](bug-core-03.md) | fixed | `ForwardingAfterLossTest.resentMessageIsRefusedUntilTheLossIsAccepted`, `SimulationTest.keepsEveryInvariantAcrossAcceptedLosses` |
-| [D4](bug-D4.md) | no fix possible | `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
+| [D4](bug-D4.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `RestartLimitsTest.twoProcessesRestartBesideANodeThatIsDown`, `RestartLimitsTest.oldDiskAndALaggingOneWaitForTheNodeThatIsDown`, `RestartLimitsTest.twoMachinesRebootBesideANodeThatIsDown` (fails) |
 | [D6](memory-accounts.md#followers) | fixed | `MemoryBoundsTest.followerWithLessMemoryThanItsLeaderStaysWithinIt`, `StorageReportsTest.leaderHasTheMemoryLimitOfItsLowestFollowerUntilThatRecovers` |
 | [D15](bug-D15.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `PipedOutputsTest.outputsThatAFailedReaderHasReadAreNotCommitted` |
 | [D16](bug-D15.md) | no bug: the contract in `docs/http.md` | `HttpApiTest.twoRequestsWithoutAnIdentityAreTwoMessages` |
@@ -91,7 +91,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history11/01](bug-history11-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` |
 | [history11/02](bug-history11-02.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `CompleteHistoryTest.replacedDiskThatItsLeaderNeedsToCommitGetsEveryInput` |
-| [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
+| [history/04](bug-history-04.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `AvailabilityTest.catalogOfSixProcessesThatWereStoppedSlowlyResumesWithoutAny`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
 | [J8](bug-J8.md) | fixed | `SourcePositionsTest`, `UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint` |
 | [J15](suspected-engine-bugs.md) | not reproduced | None |
 | [J16](suspected-engine-bugs.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.readAfterARollbackRepeatsNoConversion`, `VersionPropertyTest` |
@@ -107,17 +107,17 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [known/01](bug-known-01.md) | no bug: outside the failure model | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWithNoWitnessContinueAsAfterAPowerLoss` |
 | [known/08](bug-known-08.md) | [fixed in 0.3.0](accepted-time.md) | `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace`, `ClockJumpTest` |
 | [known/09](bug-known-09.md) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer`, `ReusedSequencesTest` |
-| [known/13](bug-known-13.md) | no fix possible | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
+| [known/13](bug-known-13.md) | fixed in 0.3.0, see [takeovers](takeovers.md) | `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff`, `DoubleFaultTest` |
 | [leads5/09](bug-leads5-09.md) | no bug: outside the failure model | `LocalGrowthTest.firstNodeGetsTheAddedNodesAsPeers`, `OldDiskTest.diskAndConfigurationFromBeforeTheClusterGrewRestartAClusterOfOne` |
 | [leads/07](bug-leads-07.md) | no bug: an upgrade step | `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `DeadLettersTest.messageRunsInAModuleThatWasResetBeforeClusterVersion3` |
 | [loss6/02](bug-loss6-02.md) | fixed | `DataLossTest.acceptedLossAppliesNoRemovalThatTheLostSuccessorDidNotApply`, `DecisionsTest` |
-| [loss9/02](bug-loss9-02.md) | partly fixed | `AvailabilityTest.overrideIsRefusedForARunningNodeWithAnExpiredCertificate`, `AvailabilityTest.groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate` (fails) |
+| [loss9/02](bug-loss9-02.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `AvailabilityTest.groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate`, `AvailabilityTest.groupsRecoverFromARebootBesideARunningNodeWithAnExpiredCertificate` (fails) |
 | [missed-thefts](bug-missed-thefts.md) | tried and failed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
 | [operator2/04](bug-operator2-04.md) | fixed | `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpochOnlyWithAPinnedCertificate` |
 | [operator2/09](bug-operator2-09.md) (D17) | partly fixed | `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`, `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails) |
 | [operator5/06](bug-operator5-06.md) | no bug: an upgrade step | `BackupRacesTest.restoreOfABackupWithNoTimeContinuesFromTheClocks` |
 | [pending-upgrade-engine](bug-pending-upgrade-engine.md) | not reproduced | None |
-| [replication3/06](bug-replication3-06.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
+| [replication3/06](bug-replication3-06.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `AvailabilityTest.catalogOfSixProcessesInUnevenZonesResumesWithoutAVoter`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
 | [simulator/02](bug-simulator-02.md) | fixed | `InterruptedInitTest.reportsNoClusterThatACrashUndoes` |
 | [simulator/03](bug-simulator-03.md) | fixed | `DelayedChangeTest.isolatedLeaderGivesNoFinalRefusalOfAnInvalidModule` |
 | [storage6/02](bug-storage6-02.md) | fixed in 0.3.0, see [salvage](salvage.md) | `SalvageTest`, `LogReferencesTest.storeOfASoleVoterNeverDependsOnItsLog` |

@@ -1,0 +1,47 @@
+# A process's restart is proven by a marker in shared memory
+
+## Problem
+
+Every start counted as a return with an old disk, so a restarted replica needed all other voters. A crash beside a dead node stopped partitions that had two intact replicas ([D4](bug-D4.md)).
+Two reproductions on six real processes showed it: a crash 1 s after a death, and two crashes beside a dead node. That note held that no fix exists, since the two runs look alike. They do on disk, but not in the kernel's memory.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Trust every disk, as Raft does | A node with an old copy of its disk loses acknowledged entries |
+| A counter in another directory | It returns with a machine's snapshot |
+| A marker in a tmpfs, alone | The node may have run on another machine since, and been rolled back. The model and `ProvenRestartTest` lose an entry |
+| The marker, and one confirmation of the replica's lineage by a voter of each half | The first design. It held in a model without moves. With a move on four nodes, random walk 1,397,369 lost an entry: a joining node still had the initial lineage |
+| **The marker, and confirmations by a majority of each membership involved** | Chosen. The same model held for 1.5 million walks. It was not searched exhaustively with stale markers |
+
+## What differs from the first design
+
+- Lineages are exchanged only between normal voters. A poll makes the peer forget the poller's, and so do a change of membership, a snapshot and a new history epoch. A replica then falls back to the poll, which is always safe.
+- The vote is not stored. A proven replica behaves as if it had voted in its term, which costs at most one term.
+- The marker is written with one positional write, and is not mapped. The nonce is the name of a file in the WAL's directory, so the WAL's format is unchanged.
+- A start that is not proven gets a new continuity id, which voids every stored lineage at once. That replaces a sync of "recovering" for each replica.
+- `ProxyPoll` stays. A machine that reboots beside a node with an expired certificate needs it. It now makes the peers forget the lineage too.
+- A replica that the override of a later epoch may have replaced drops its proof. Its vote for a log of an earlier epoch does not count as normal.
+- The trust in the node's clock is kept across a proven restart, since the monotonic clock spans it and shows a step ([core2/07](bug-core2-07.md)). The whole-cluster simulator does not cover this, since each of its processes has a new monotonic origin.
+
+## Cost and limits
+
+One small write to a tmpfs after each sync, and a file of under 200 bytes per node. Each start deletes the markers whose data directory is gone. The change adds about 1,230 lines of product code, and deletes 70.
+
+A reboot has no marker, so it waits as before. Stale markers on a majority, each with its matching old disk, confirm one another; that is outside the failure model, like two old disks.
+Nodes that `--accept-data-loss` has given up can confirm one another while they reach no survivor.
+
+## Tests
+
+On six real processes, the two reproductions stall for at most 0.9 s and 2.1 s on a loaded machine, with 67,740 and 82,320 acknowledged messages and no wrong key. `OldDiskTest` runs with and without markers.
+The reproduction of a power loss kills processes, so it now passes. A copy that deletes the markers still shows the wait.
+
+Each of these planted bugs fails `ProvenRestartTest`, `RestartMarkerTest` or `MarkerFileTest`:
+
+- The marker alone suffices; a voter of one half confirms; the vote is forgotten.
+- A poll or a proxy poll leaves the lineage; a late answer restores it; forgetting it is not durable.
+- A new epoch keeps the proof, or the normal vote.
+- The position is raised one sync late; the nonce is ignored; a copy shares the marker; the marker survives a reboot.
+
+The simulator tells a kill from a power loss, and has a fault that restores a stale marker with its disk. With proofs disabled, seeds 9, 13, 16 and 23 of the first 30 violated `MAJORITY_COMMITS`.
