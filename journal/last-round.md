@@ -47,8 +47,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
 | [backup9/06](bug-backup9-06.md) | no bug: an upgrade step | `CommandsTest.restoreThatNamesNoSavedTenantsKeepsATokenRevokedBeforeClusterVersion3` |
 | [budgets11/01](bug-budgets11-01.md) | partly fixed | `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`, `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` (fails) |
-| [budgets11/02](bug-budgets11-02.md) | not reached | None |
-| [budgets11/03](bug-budgets11-03.md) | not reached | None |
+| [budgets11/02](memory-accounts.md) | fixed | `HeapAccountingTest`, `SoakTest.hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage` |
+| [budgets11/03](event-streams.md) | fixed | `OutputWatcherTest.idleConsumerSendsOneReadInAll` |
+| [tenant/07](memory-accounts.md#history) | not reached | `HistoryShareTest.burstOfOneTenantEvictsNoHistoryOfAnother` (fails) |
 | [C6](bug-C6.md) | fixed | `DataLossTest.incarnationThatMayReuseIdsRefusesThoseOfItsSibling`, `DataLossTest.unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber`, `ClusterBindingTest.clientFollowsADescendantIncarnationButNotASibling` |
 | [C9](bug-C9.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `NamedSourceTest.openSucceedsOnlyOnceItHasFencedTheEarlierProducerInEveryPartition` |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_sends_other_streams_while_one_gets_no_answer`, `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream` (fails) |
