@@ -1,5 +1,6 @@
 #!/bin/sh
-# Rebuilds the committed .wasm files of the benchmark guests.
+# Rebuilds the committed .wasm files of the benchmark guests. They are fixed workloads, so that
+# results stay comparable. The modules to deploy or copy are in examples/.
 set -eu
 cd "$(dirname "$0")/src/main/c"
 root=../../../..
@@ -8,7 +9,7 @@ output_directory=../resources/dev/pawl/bench/workload
 compile_guest() {
   name=$1
   shift
-  "$root/sdk/c/pawl-cc" -Werror -Wl,--strip-all,-z,stack-size=8192 -I "$root/examples" -o "$output_directory/$name.wasm" "$@"
+  "$root/sdk/c/pawl-cc" -Werror -Wl,--strip-all,-z,stack-size=8192 -I detectors -o "$output_directory/$name.wasm" "$@"
   chmod -x "$output_directory/$name.wasm"
 }
 
@@ -21,11 +22,17 @@ compile_both_layouts() {
 }
 
 for detector in fuel_theft driver_fatigue route_deviation; do
-  source_file=$root/examples/$detector.c
+  source_file=detectors/$detector.c
   [ "$detector" != driver_fatigue ] || source_file=driver_fatigue.c
   compile_both_layouts "fleet_$detector" fleet.c "$source_file" tenant_mix.c
   compile_both_layouts "pipeline_$detector" -DHAS_DEPOTS fleet.c "$source_file" tenant_mix.c
 done
+# The guests of `pawl demo` and measure-cli.sh.
+compile_guest fuel_theft detectors/detector_main.c detectors/fuel_theft.c
+compile_guest route_deviation detectors/detector_main.c detectors/route_deviation.c
+compile_guest driver_fatigue detectors/driver_fatigue.c -Wl,-z,stack-size=32768
+compile_guest vehicle_distance detectors/vehicle_distance.c
+
 compile_guest depot depot.c
 compile_guest zipf zipf.c
 compile_guest hostile hostile.c

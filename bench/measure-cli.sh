@@ -35,7 +35,7 @@ measure_size() {
   local count=$1 stream=acme/rows-$1
   { echo id,latitude,longitude && write_rows "$count" 'bus-%d,53.%04d,-2.%04d'; } >"$directory/rows.csv"
   write_rows "$count" '{"id":"bus-%d","latitude":53.%04d,"longitude":-2.%04d}' >"$directory/rows.jsonl"
-  run_pawl module deploy "$stream/distance" "$root/examples/vehicle_distance.wasm" >/dev/null
+  run_pawl module deploy "$stream/distance" "$root/bench/src/main/resources/dev/pawl/bench/workload/vehicle_distance.wasm" >/dev/null
   time_pawl "send $count CSV" send "$stream" --file "$directory/rows.csv" --key-field id
   time_pawl outputs outputs "$stream"
   time_pawl 'instance list' instance list "$stream/distance"
@@ -63,7 +63,7 @@ measure_rust_guest() {
 
   # The detector traps on these rows, and the module that replaces it does not.
   write_rows 38763 '{"id":"bus-%d","latitude":53.%04d,"longitude":-2.%04d}' | run_pawl send "$stream" --file - --key-field id >/dev/null
-  run_pawl module deploy "$stream/trips" "$root/examples/vehicle_distance.wasm" --reset-state >/dev/null
+  run_pawl module deploy "$stream/trips" "$root/bench/src/main/resources/dev/pawl/bench/workload/vehicle_distance.wasm" --reset-state >/dev/null
   time_pawl 'dead-letter list' dead-letter list "$stream"
   time_pawl 'dead-letter resubmit' dead-letter resubmit "$stream" --all
 }

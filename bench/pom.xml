@@ -35,18 +35,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>../examples</directory>
-        <targetPath>dev/pawl/examples</targetPath>
-        <includes>
-          <include>*.wasm</include>
-        </includes>
-      </resource>
-    </resources>
-  </build>
 </project>

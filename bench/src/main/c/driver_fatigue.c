@@ -1,5 +1,5 @@
 /*
- * The benchmark's variant of examples/driver_fatigue.c. Its workload leaves a detector 24 bytes of
+ * The benchmark's variant of detectors/driver_fatigue.c. Its workload leaves a detector 24 bytes of
  * state, so this one rounds driving time and breaks to slots of 7.5 minutes.
  *
  * Driving time is a bitmap of device-time slots, so the order of the reports does not matter. When

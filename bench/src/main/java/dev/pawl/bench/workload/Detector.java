@@ -2,7 +2,7 @@ package dev.pawl.bench.workload;
 
 import java.util.Locale;
 
-/** The three example detectors. */
+/** The three detectors of the benchmark and the demo. */
 public enum Detector {
   FUEL_THEFT,
   DRIVER_FATIGUE,

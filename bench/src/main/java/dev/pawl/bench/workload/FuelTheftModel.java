@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The model of {@code examples/fuel_theft.c}. */
+/** The model of {@code detectors/fuel_theft.c}. */
 final class FuelTheftModel implements DetectorModel {
   private static final int THRESHOLD_LITERS = 10;
   private static final int MAX_LEVEL_DECILITERS = 20_000;

@@ -9,17 +9,9 @@ import java.util.Objects;
 public final class GuestBinaries {
   private GuestBinaries() {}
 
-  /** Returns a module of the {@code examples} directory, such as {@code fuel_theft}. */
-  public static byte[] readExample(String name) {
-    return readResource("/dev/pawl/examples/" + name + ".wasm");
-  }
-
   /** Returns a module that {@code bench/build-guests.sh} builds, such as {@code zipf}. */
   public static byte[] readBenchmarkGuest(String name) {
-    return readResource(name + ".wasm");
-  }
-
-  private static byte[] readResource(String path) {
+    String path = name + ".wasm";
     try (InputStream stream = GuestBinaries.class.getResourceAsStream(path)) {
       return Objects.requireNonNull(stream, () -> path + " is not on the class path")
           .readAllBytes();

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The model of {@code examples/route_deviation.c}, with the same floating-point operations. */
+/** The model of {@code detectors/route_deviation.c}, with the same floating-point operations. */
 final class RouteDeviationModel implements DetectorModel {
   private static final int LEAVE_METERS = 200;
   private static final int RETURN_METERS = 100;

@@ -2,7 +2,7 @@ package dev.pawl.bench.workload;
 
 import java.nio.ByteBuffer;
 
-/** The model of {@code examples/timeline.h}, for tracks of the immutable type {@code T}. */
+/** The model of {@code detectors/timeline.h}, for tracks of the immutable type {@code T}. */
 final class TimelineModel<T extends TimelineModel.Track> {
   static final int MAX_REPORT_INTERVAL_SECONDS = 15;
   static final int CONFIRMATION_COUNT = 3;

@@ -78,7 +78,7 @@ class DetectorExamplesTest {
   }
 
   private static SandboxInstance run(Detector detector, Trip trip) throws InvalidModuleException {
-    var instance = new SandboxInstance(GuestBinaries.readExample(detector.getFileName()));
+    var instance = new SandboxInstance(GuestBinaries.readBenchmarkGuest(detector.getFileName()));
     trip.reports.forEach(instance::send);
     return instance;
   }
@@ -546,7 +546,7 @@ class DetectorExamplesTest {
 
   @Test
   void spansHaveTheirOwnLayout() throws Exception {
-    byte[] wasm = GuestBinaries.readExample(DRIVER_FATIGUE.getFileName());
+    byte[] wasm = GuestBinaries.readBenchmarkGuest(DRIVER_FATIGUE.getFileName());
     assertThat(new WasmRuntime().load(wasm).getStateVersions()).isEqualTo(new StateVersions(2, 1));
   }
 

@@ -27,7 +27,7 @@ class DetectorScriptsTest {
   })
   void scriptGivesTheSameAlertsAndTimers(Detector detector, String alertNames) throws Exception {
     for (int seed = 0; seed < Integer.getInteger("pawl.differential.scale", 1); seed++) {
-      var binary = new SandboxInstance(GuestBinaries.readExample(detector.getFileName()));
+      var binary = new SandboxInstance(GuestBinaries.readBenchmarkGuest(detector.getFileName()));
       var script = new SandboxInstance(readScript(detector));
       for (byte[] report : createTrip(detector, new SplittableRandom(seed)).reports) {
         binary.send(report);

@@ -27,7 +27,7 @@ class VehicleDistanceTest {
   private record Row(long timeSeconds, double latitude, double longitude) {}
 
   private static List<String> run(List<String> payloads) throws InvalidModuleException {
-    var instance = new SandboxInstance(GuestBinaries.readExample("vehicle_distance"));
+    var instance = new SandboxInstance(GuestBinaries.readBenchmarkGuest("vehicle_distance"));
     payloads.forEach(payload -> instance.send(payload.getBytes(UTF_8)));
     return instance.getTextOutputs();
   }

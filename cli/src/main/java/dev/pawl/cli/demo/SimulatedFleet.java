@@ -35,7 +35,7 @@ final class SimulatedFleet {
   static Map<String, byte[]> readModules() throws IOException, InvalidModuleException {
     Map<String, byte[]> modules = new LinkedHashMap<>();
     for (Detector detector : Detector.values()) {
-      modules.put(detector.getFileName(), GuestBinaries.readExample(detector.getFileName()));
+      modules.put(detector.getFileName(), GuestBinaries.readBenchmarkGuest(detector.getFileName()));
     }
     try (InputStream text =
         requireNonNull(SimulatedFleet.class.getResourceAsStream("report_digest.wat"))) {
