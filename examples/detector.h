@@ -1,71 +1,100 @@
-/* The telemetry report, and the interface between a detector and its entry point. */
+/*
+ * Emits the alerts that a detector derives from a vehicle's reports in the order of device time.
+ *
+ * A late report can change the alerts of newer ones. The difference is emitted, so the alerts that have
+ * not been retracted are always those of the sorted reports.
+ *
+ * Before including this file, define ALERT_KIND_COUNT and the type Summary, whose array `alerts` has
+ * those of the entry that was applied last.
+ */
 #ifndef DETECTOR_H
 #define DETECTOR_H
 
-#include <stdbool.h>
-
-#include "pawl.h"
+#include "report.h"
 #include "text.h"
 
-#define FUEL_SAMPLE_COUNT 9
-#define STEERING_SAMPLE_COUNT 24
-#define MAX_WAYPOINT_COUNT 6
+#define WINDOW_SIZE 256
+#include "window.h"
 
-#define MIN_DRIVING_SPEED_KPH 5
-#define MAX_SPEED_KPH 250
+/* Reports from further ahead of the server's clock could fill the window for good. */
+#define MAX_FUTURE_SECONDS 600
 
 typedef struct {
-  int32_t latitude_microdegrees;
-  int32_t longitude_microdegrees;
-} Position;
+  const char *name;
+  const char *field;
+} AlertKind;
 
-/* The first 112 bytes of a payload, little-endian. README.md has the offsets. */
-typedef struct {
-  uint32_t device_time_seconds;
-  uint32_t odometer_meters;
-  Position position;
-  uint16_t speed_kph;
-  uint16_t silence_timeout_seconds;
-  uint16_t waypoint_count;
-  uint16_t fuel_deciliters[FUEL_SAMPLE_COUNT];
-  int8_t steering_degrees[STEERING_SAMPLE_COUNT];
-  Position waypoints[MAX_WAYPOINT_COUNT];
-} Report;
+static const AlertKind ALERT_KINDS[ALERT_KIND_COUNT];
 
-_Static_assert(sizeof(Report) == 112, "Report must match the documented payload");
+static int compare_entries(const Entry *left, const Entry *right) {
+  COMPARE_FIELD(time);
+  COMPARE_FIELD(odometer_meters);
+  COMPARE_FIELD(speed_kph);
+  COMPARE_FIELD(silence_timeout_seconds);
+  COMPARE_FIELD(measurement);
+  return 0;
+}
 
-static inline void read_report(Report *report) {
-  if (pawl_input_size() < (int32_t)sizeof *report) {
-    PAWL_ABORT("payload is shorter than a telemetry report of 112 bytes");
+static inline bool is_future_time(uint32_t time) {
+  return time > pawl_now_millis() / 1000 + MAX_FUTURE_SECONDS;
+}
+
+static void emit_alert(const AlertKind *kind, uint32_t time, uint32_t value, bool is_retraction) {
+  Text text;
+  text.length = 0;
+  append_string(&text, is_retraction ? "{\"alert\":\"retracted\",\"retracted_alert\":\"" : "{\"alert\":\"");
+  append_string(&text, kind->name);
+  append_string(&text, "\",\"device_time\":");
+  append_number(&text, time);
+  append_string(&text, ",\"");
+  append_string(&text, kind->field);
+  append_string(&text, "\":");
+  append_number(&text, value);
+  append_char(&text, '}');
+  pawl_emit(text.bytes, text.length);
+}
+
+/* Emits the alerts that exist only with the entry at `new_index`, or retracts those that exist only without it. */
+static void emit_difference(Window *window, int new_index, const Summary *start, bool is_retraction) {
+  Summary with = *start;
+  Summary without = *start;
+  __builtin_memset(without.alerts, 0, sizeof without.alerts);
+  for (int index = new_index; index < window->count; index++) {
+    const Entry *entry = get_entry(window, index);
+    apply_entry(&with, entry);
+    if (index > new_index) apply_entry(&without, entry);
+    for (int kind = 0; kind < ALERT_KIND_COUNT; kind++) {
+      Alert alert = (is_retraction ? without : with).alerts[kind];
+      Alert other = (is_retraction ? with : without).alerts[kind];
+      if (alert.is_raised && !(other.is_raised && other.value == alert.value)) {
+        emit_alert(&ALERT_KINDS[kind], entry->time, alert.value, is_retraction);
+      }
+    }
   }
-  pawl_input_read(report, 0, sizeof *report);
 }
 
-/* A speed above the maximum is a glitch, or a tracker's code for "not available". */
-static inline bool is_driving(const Report *report) {
-  return report->speed_kph >= MIN_DRIVING_SPEED_KPH && report->speed_kph <= MAX_SPEED_KPH;
+/* Loads `window`, adds `entry` or rejects it, and saves the result. */
+static void add_entry(Window *window, const Entry *entry) {
+  load_window(window);
+  if (is_future_time(entry->time)) {
+    uint32_t seconds = entry->time - pawl_now_millis() / 1000;
+    emit_alert(&(AlertKind){"rejected", "seconds_ahead"}, entry->time, seconds, false);
+    return;
+  }
+  int index = insert_entry(window, entry);
+  if (index == ENTRY_TOO_OLD) {
+    emit_alert(&(AlertKind){"rejected", "oldest_accepted_time"}, entry->time, window->min_time, false);
+  } else if (index != ENTRY_REPEATED) {
+    Summary start = summarize_entries(window, index);
+    emit_difference(window, index, &start, true);
+    emit_difference(window, index, &start, false);
+    save_window(window);
+  }
 }
 
-/* Each detector defines this type. With detector_main.c, it starts as zeros and fits in DETECTOR_STATE_SIZE bytes. */
-typedef struct State State;
-
-#define DETECTOR_STATE_SIZE 24
-
-/* Applies `report` to `state`, and writes an alert to the empty `alert` if one is due. */
-void detect(State *state, const Report *report, Text *alert);
-
-/* Writes {"alert":"<name>","device_time":<seconds>,"<field>":<value>}. */
-__attribute__((noinline, unused)) static void format_alert(
-    Text *alert, const char *name, uint32_t device_time_seconds, const char *field, uint32_t value) {
-  append_string(alert, "{\"alert\":\"");
-  append_string(alert, name);
-  append_string(alert, "\",\"device_time\":");
-  append_number(alert, device_time_seconds);
-  append_string(alert, ",\"");
-  append_string(alert, field);
-  append_string(alert, "\":");
-  append_number(alert, value);
-  append_char(alert, '}');
+/* Continues from the converted state of an earlier layout, whose newest report had `time`. */
+static void finish_upgrade(const Summary *summary, uint32_t time) {
+  reset_window(summary, is_future_time(time) ? 0 : time + 1ll);
 }
 
 #endif

@@ -1,42 +1,40 @@
-/*
- * Alerts when the tank loses more fuel than the distance and the time explain.
- *
- * Each reading is compared with the level that is expected after normal use. Only a difference that
- * several consecutive readings show is a refill or a theft. A backlog is checked too, because a
- * refill can hide a theft inside a gap.
- */
-#include "detector.h"
+/* Alerts when the tank loses more fuel than the distance and the time explain. README.md states the function. */
+#include "report.h"
 
-#define THRESHOLD_LITERS 10
+#define MICROLITERS_PER_LITER 1000000
+#define THRESHOLD_MICROLITERS (10 * MICROLITERS_PER_LITER)
 #define MAX_LEVEL_DECILITERS 20000
+#define CONFIRMATION_COUNT 3
 
-/* Normal use is at most a deciliter per odometer unit (50 liters per 100 km), and 4 liters per hour. */
-#define IDLE_SECONDS_PER_DECILITER 90
+/* Normal use is at most 50 liters per 100 km, and 4 liters per hour. */
+#define MICROLITERS_PER_METER 500
+#define MICROLITERS_PER_SECOND 1111
 
-/* Levels of 0 that confirm a loss are this far apart, so that three of them span a minute. */
-#define ZERO_LEVEL_INTERVAL_SECONDS 30
+#define MAX_STEP_SECONDS 300
+#define MAX_PARKED_STEP_METERS 50
+#define MIN_ZERO_SECONDS 60
 
-/* A vehicle with this speed on both sides of a gap was not parked throughout it. */
-#define MIN_CRUISING_SPEED_KPH 20
+enum { FUEL_THEFT, FUEL_UNEXPLAINED, CLOCK_FAULT, ALERT_KIND_COUNT };
 
 typedef struct {
-  int16_t expected_deciliters;
-  uint16_t odometer;
-  int16_t change_liters : 12; /* The smallest difference of the last change_count readings. */
-  uint16_t was_cruising : 1;
-  uint16_t change_count : 2;
-  uint16_t has_odometer_jump : 1; /* Those readings follow a distance that their time cannot explain. */
-} Track;
+  Entry previous;
+  int64_t expected_microliters;        /* The least that the tank should hold. */
+  int64_t parked_expected_microliters; /* The same, from only the last parked_count entries. */
+  uint32_t zero_start_seconds;
+  uint16_t levels[CONFIRMATION_COUNT]; /* Of the last level_count entries, in deciliters, newest first. */
+  uint8_t level_count;
+  uint8_t parked_count; /* Both counts stop at CONFIRMATION_COUNT. */
+  bool is_zero;
+  Alert alerts[ALERT_KIND_COUNT];
+} Summary;
 
-#include "timeline.h"
+#include "detector.h"
 
-struct State {
-  Timeline timeline;
-  Track live;
-  Track spare;
-};
+static const AlertKind ALERT_KINDS[] = {
+    {"fuel_theft", "missing_liters"}, {"fuel_unexplained", "missing_liters"}, {"clock_fault", "odometer_meters"}};
 
-_Static_assert(sizeof(State) <= DETECTOR_STATE_SIZE, "State is too large");
+static int64_t get_min(int64_t left, int64_t right) { return left < right ? left : right; }
+static int64_t get_max(int64_t left, int64_t right) { return left > right ? left : right; }
 
 /* Returns the median of the samples, which filters out the spikes of sloshing fuel. */
 static uint16_t get_median_level(const Report *report) {
@@ -50,103 +48,86 @@ static uint16_t get_median_level(const Report *report) {
   return sorted[FUEL_SAMPLE_COUNT / 2];
 }
 
-/* A sensor that drops out reads 0 or its maximum. A level of 0 that lasts is believed. */
-static bool is_valid_level(const State *state, uint32_t time, int32_t level) {
-  if (level > 0) return level <= MAX_LEVEL_DECILITERS;
-  int64_t elapsed = (int64_t)time - state->timeline.live_seconds;
-  return state->live.change_count > 0 ? elapsed >= ZERO_LEVEL_INTERVAL_SECONDS : elapsed > MAX_REPORT_INTERVAL_SECONDS;
+/* A sensor that drops out reads 0, so that level counts only once it has lasted. */
+static bool accept_level(Summary *summary, const Entry *entry) {
+  if (!summary->is_zero) summary->zero_start_seconds = entry->time;
+  summary->is_zero = entry->measurement == 0;
+  return !summary->is_zero || entry->time - summary->zero_start_seconds >= MIN_ZERO_SECONDS;
 }
 
-/*
- * Returns whether the spare track is ahead in time but not in distance. Its time was then wrong, and
- * its level is older than the live track's, so the report of `time` must not resume it.
- */
-static bool is_spare_track_stale(const State *state, uint32_t time) {
-  const Timeline *timeline = &state->timeline;
-  return timeline->spare_seconds > timeline->live_seconds && time > timeline->spare_seconds &&
-         time - timeline->live_seconds <= MAX_RESEND_AGE_SECONDS && state->live.expected_deciliters > 0 &&
-         (int16_t)(state->spare.odometer - state->live.odometer) <= 0;
+static bool is_parked(const Entry *entry) {
+  return entry->speed_kph < MIN_DRIVING_SPEED_KPH && entry->measurement > 0;
 }
 
-/* Lowers the expected level by the most that the vehicle can have used since the last report. */
-static void subtract_normal_use(Step step, const Report *report, int32_t level) {
-  Track *track = step.track;
-  uint16_t odometer = get_odometer(report);
-  uint16_t driven = step.is_backward ? track->odometer - odometer : odometer - track->odometer;
-  bool was_zero = track->odometer == 0;
-  track->odometer = odometer;
-  /* An odometer that was reset, rolled over or spiked shows more than the maximum speed allows. */
-  uint32_t max_driven = get_max_distance(step.elapsed_seconds);
-  bool is_cruising = report->speed_kph >= MIN_CRUISING_SPEED_KPH && is_driving(report);
-  if (driven > max_driven) {
-    /* So does a correct one after a time that was ahead. Unlike a spike, it does not go back. */
-    bool is_forward = (int16_t)driven > 0 && driven <= report->odometer_meters / ODOMETER_UNIT_METERS;
-    bool has_loss = track->change_count > 0 && track->change_liters < 0;
-    bool explains_level = track->expected_deciliters - driven - level < THRESHOLD_LITERS * 10;
-    /* A jump from 0 is the end of a sensor dropout, not a distance. */
-    track->has_odometer_jump = is_forward && !was_zero && !has_loss && explains_level;
-    driven = (uint16_t)max_driven;
-  } else if (driven == 0 && step.elapsed_seconds > MAX_REPORT_INTERVAL_SECONDS) {
-    /* The odometer is stuck or has dropped out, so the distance in this gap is unknown. */
-    bool is_dropout = report->odometer_meters == 0 && step.elapsed_seconds > MAX_REPETITION_AGE_SECONDS;
-    if (is_dropout || (is_cruising && track->was_cruising)) driven = max_driven < UINT16_MAX ? max_driven : UINT16_MAX;
-  }
-  track->was_cruising = is_cruising;
-
-  uint32_t end_time = report->device_time_seconds + (step.is_backward ? step.elapsed_seconds : 0);
-  uint32_t start_time = end_time - step.elapsed_seconds;
-  int32_t idled = end_time / IDLE_SECONDS_PER_DECILITER - start_time / IDLE_SECONDS_PER_DECILITER;
-  int32_t expected = track->expected_deciliters - driven - idled;
-  track->expected_deciliters = expected > 0 ? expected : 0;
+/* Subtracts the normal use since the previous entry. Returns whether the vehicle was parked throughout. */
+static bool apply_step(Summary *summary, const Entry *entry) {
+  const Entry *previous = &summary->previous;
+  bool is_fault = is_clock_fault(previous, entry);
+  summary->alerts[CLOCK_FAULT] = (Alert){is_fault, entry->odometer_meters};
+  int64_t seconds = entry->time - previous->time;
+  int64_t meters = is_fault ? 0 : entry->odometer_meters - previous->odometer_meters;
+  /* A longer step earns no more idling, so that a clock which jumps ahead explains no loss. */
+  int64_t used = meters * MICROLITERS_PER_METER + get_min(seconds, MAX_STEP_SECONDS) * MICROLITERS_PER_SECOND;
+  summary->expected_microliters = get_max(summary->expected_microliters - used, 0);
+  summary->parked_expected_microliters = get_max(summary->parked_expected_microliters - used, 0);
+  return !is_fault && seconds <= MAX_STEP_SECONDS && meters <= MAX_PARKED_STEP_METERS && is_parked(previous) &&
+         is_parked(entry);
 }
 
-/* Returns the change in liters that `level` confirms, or 0 if there is none or distance may explain it. */
-static int32_t apply_level(Track *track, int32_t level, bool is_parked) {
-  int32_t difference = level - track->expected_deciliters;
-  int32_t liters = difference / 10;
-  if (__builtin_abs(liters) < THRESHOLD_LITERS) {
-    /* A moving average follows the noise. A siphon is slow, so losses add up while parked. */
-    if (difference > 0 || !is_parked) track->expected_deciliters += difference / 4;
-    track->change_count = 0;
-    track->has_odometer_jump = false;
-    return 0;
+static void compare_levels(Summary *summary) {
+  int64_t lowest = INT64_MAX;
+  int64_t highest = 0;
+  for (int index = 0; index < CONFIRMATION_COUNT; index++) {
+    int64_t microliters = summary->levels[index] * (MICROLITERS_PER_LITER / 10ll);
+    lowest = get_min(lowest, microliters);
+    highest = get_max(highest, microliters);
   }
-  if ((liters < 0) != (track->change_liters < 0)) track->change_count = 0;
-  if (track->change_count == 0 || __builtin_abs(liters) < __builtin_abs(track->change_liters)) {
-    track->change_liters = liters;
+  bool is_theft = summary->parked_expected_microliters - highest >= THRESHOLD_MICROLITERS;
+  int64_t missing = (is_theft ? summary->parked_expected_microliters : summary->expected_microliters) - highest;
+  if (missing >= THRESHOLD_MICROLITERS) {
+    summary->alerts[is_theft ? FUEL_THEFT : FUEL_UNEXPLAINED] = (Alert){true, missing / MICROLITERS_PER_LITER};
+    summary->expected_microliters = summary->parked_expected_microliters = 0;
   }
-  if (++track->change_count < CONFIRMATION_COUNT) return 0;
-  track->change_count = 0;
-  track->expected_deciliters += track->change_liters * 10;
-  int32_t change_liters = track->has_odometer_jump ? 0 : track->change_liters;
-  track->has_odometer_jump = false;
-  return change_liters;
+  summary->expected_microliters = get_max(summary->expected_microliters, lowest);
+  if (summary->parked_count == CONFIRMATION_COUNT) {
+    summary->parked_expected_microliters = get_max(summary->parked_expected_microliters, lowest);
+  }
 }
 
-void detect(State *state, const Report *report, Text *alert) {
-  uint32_t time = report->device_time_seconds;
-  int32_t level = get_median_level(report);
-  if (!is_valid_level(state, time, level)) return;
-  if (is_spare_track_stale(state, time)) save_live_track(&state->timeline, &state->live, &state->spare);
-  /* An old report with more fuel than the tank has now is from before a theft. */
-  int32_t expected = state->live.expected_deciliters;
-  bool has_more_fuel = expected > 0 && level - expected >= THRESHOLD_LITERS * 10;
-  Step step = place_report(&state->timeline, &state->live, &state->spare, report, has_more_fuel);
-  if (!step.track) return;
-  if (step.elapsed_seconds == 0) *step.track = (Track){0};
-
-  /* Backward in time, the empty part of the tank shrinks as the level does forward. */
-  if (step.is_backward) level = MAX_LEVEL_DECILITERS - level;
-  subtract_normal_use(step, report, level);
-  int32_t change_liters = apply_level(step.track, level, report->speed_kph < MIN_DRIVING_SPEED_KPH);
-  if (change_liters >= 0) return;
-  format_alert(alert, "fuel_theft", time, "missing_liters", -change_liters);
-
-  /* The other track may be about to confirm the same theft, so it starts again. */
-  if (step.is_backward) {
-    state->live = (Track){.odometer = state->live.odometer};
-  } else {
-    state->spare = (Track){0};
-    close_gap(&state->timeline);
+/* An entry's measurement is its level, in deciliters. */
+static void apply_entry(Summary *summary, const Entry *entry) {
+  __builtin_memset(summary->alerts, 0, sizeof summary->alerts);
+  if (!accept_level(summary, entry)) return;
+  if (summary->level_count == 0 || !apply_step(summary, entry)) {
+    summary->parked_count = 0;
+    summary->parked_expected_microliters = 0;
   }
+  summary->previous = *entry;
+  summary->parked_count += summary->parked_count < CONFIRMATION_COUNT;
+  summary->level_count += summary->level_count < CONFIRMATION_COUNT;
+  for (int index = CONFIRMATION_COUNT - 1; index > 0; index--) summary->levels[index] = summary->levels[index - 1];
+  summary->levels[0] = entry->measurement;
+  if (summary->level_count == CONFIRMATION_COUNT) compare_levels(summary);
+}
+
+void on_message(void) {
+  Report report;
+  read_report(&report);
+  Entry entry = create_entry(&report, get_median_level(&report));
+  Window window;
+  if (entry.measurement <= MAX_LEVEL_DECILITERS) add_entry(&window, &entry);
+}
+
+int32_t state_version(void) { return 2; }
+
+/* The earlier layout has no whole odometer, so the first step after it explains no use. */
+void on_upgrade(int32_t previous_state_version) {
+  (void)previous_state_version;
+  struct {
+    uint32_t time;
+    uint32_t unused[2];
+    uint16_t expected_deciliters;
+  } old;
+  read_old_state(&old, sizeof old);
+  finish_upgrade(&(Summary){.expected_microliters = old.expected_deciliters * (MICROLITERS_PER_LITER / 10ll)}, old.time);
 }

@@ -78,9 +78,14 @@ static bool parse_time(const char *cursor, double *seconds) {
   double days = get_days_since_epoch(year, parse_two_digits(cursor + 6), parse_two_digits(cursor + 9));
   int minutes = parse_two_digits(cursor + 12) * 60 + parse_two_digits(cursor + 15);
   *seconds = days * 86400 + minutes * 60 + parse_two_digits(cursor + 18);
-  for (cursor += 20; *cursor == '.' || is_digit(*cursor);) cursor++;
-  if ((*cursor == '+' || *cursor == '-') && matches_pattern(cursor + 1, "00:00")) {
-    int offset_seconds = parse_two_digits(cursor + 1) * 3600 + parse_two_digits(cursor + 4) * 60;
+  cursor += 20;
+  if (*cursor == '.') {
+    for (double unit = 0.1; is_digit(*++cursor); unit /= 10) *seconds += unit * (*cursor - '0');
+  }
+  if ((*cursor == '+' || *cursor == '-') && matches_pattern(cursor + 1, "00")) {
+    const char *offset_minutes = cursor + (cursor[3] == ':' ? 4 : 3);
+    int offset_seconds = parse_two_digits(cursor + 1) * 3600;
+    if (matches_pattern(offset_minutes, "00")) offset_seconds += parse_two_digits(offset_minutes) * 60;
     *seconds += *cursor == '+' ? -offset_seconds : offset_seconds;
   }
   return true;

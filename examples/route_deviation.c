@@ -1,32 +1,23 @@
-/*
- * Alerts once each time that a vehicle leaves the corridor around its planned route.
- *
- * Leaving and returning both take several consecutive reports, so a position that jumps neither
- * starts a deviation nor ends one.
- */
-#include "detector.h"
+/* Alerts once each time that a vehicle leaves the corridor around its route. README.md states the function. */
 #include "geometry.h"
+#include "report.h"
 
 /* Two thresholds, so that GPS noise at the edge of the corridor does not repeat an alert. */
 #define LEAVE_METERS 200
 #define RETURN_METERS 100
+#define CONFIRMATION_COUNT 3
+
+enum { ROUTE_DEVIATION, ALERT_KIND_COUNT };
 
 typedef struct {
   bool is_off_route;
   uint8_t change_count; /* Consecutive reports that disagree with is_off_route. */
-  uint16_t odometer;
-} Track;
+  Alert alerts[ALERT_KIND_COUNT];
+} Summary;
 
-#include "timeline.h"
+#include "detector.h"
 
-struct State {
-  Timeline timeline;
-  Track live;
-  Track spare;
-  uint32_t gap_end_seconds; /* The live track has seen the reports from this time on. */
-};
-
-_Static_assert(sizeof(State) <= DETECTOR_STATE_SIZE, "State is too large");
+static const AlertKind ALERT_KINDS[] = {{"route_deviation", "distance_meters"}};
 
 /* Microdegrees of latitude, east and north of the vehicle. */
 typedef struct {
@@ -72,32 +63,38 @@ static uint32_t get_route_distance_meters(const Report *report) {
   return (uint32_t)(__builtin_sqrt(nearest) * (METERS_PER_DEGREE * 1e-6));
 }
 
-void detect(State *state, const Report *report, Text *alert) {
-  if (report->waypoint_count > MAX_WAYPOINT_COUNT) PAWL_ABORT("waypoint_count is greater than 6");
-  if (!is_valid(&report->position)) return;
-  uint32_t time = report->device_time_seconds;
-  Timeline *timeline = &state->timeline;
-  if (precedes_live_track(timeline, &state->live, report) && time >= state->gap_end_seconds) return;
-  Step step = place_report(timeline, &state->live, &state->spare, report, false);
-  Track *track = step.track;
-  if (!track) return;
-  if (step.elapsed_seconds > MAX_REPORT_INTERVAL_SECONDS && timeline->spare_seconds == time - step.elapsed_seconds) {
-    state->gap_end_seconds = time;
+/* An entry's measurement is its distance from the route, in meters. */
+static void apply_entry(Summary *summary, const Entry *entry) {
+  bool is_off_route = entry->measurement > (summary->is_off_route ? RETURN_METERS : LEAVE_METERS);
+  summary->change_count = is_off_route == summary->is_off_route ? 0 : summary->change_count + 1;
+  bool is_confirmed = summary->change_count == CONFIRMATION_COUNT;
+  if (is_confirmed) {
+    summary->is_off_route = is_off_route;
+    summary->change_count = 0;
   }
-  if (step.is_backward && step.elapsed_seconds == 0) {
-    /* The live track reports a deviation that lasts beyond the end of the gap. */
-    *track = (Track){.is_off_route = track->is_off_route || track->change_count > 0};
-  }
-  track->odometer = get_odometer(report);
+  summary->alerts[ROUTE_DEVIATION] = (Alert){is_confirmed && is_off_route, entry->measurement};
+}
 
-  uint32_t meters = report->waypoint_count > 0 ? get_route_distance_meters(report) : 0;
-  bool is_off_route = meters > (track->is_off_route ? RETURN_METERS : LEAVE_METERS);
-  track->change_count = is_off_route == track->is_off_route ? 0 : track->change_count + 1;
-  if (track->change_count < CONFIRMATION_COUNT) return;
-  track->is_off_route = is_off_route;
-  track->change_count = 0;
-  if (!is_off_route) return;
-  format_alert(alert, "route_deviation", time, "distance_meters", meters);
-  /* If this report's time is wrong, the spare track takes over, and must not alert again. */
-  if (!has_backlog(timeline)) state->spare = *track;
+void on_message(void) {
+  Report report;
+  read_report(&report);
+  if (report.waypoint_count > MAX_WAYPOINT_COUNT) PAWL_ABORT("waypoint_count is greater than 6");
+  if (!is_valid(&report.position)) return;
+  Entry entry = create_entry(&report, report.waypoint_count > 0 ? get_route_distance_meters(&report) : 0);
+  Window window;
+  add_entry(&window, &entry);
+}
+
+int32_t state_version(void) { return 2; }
+
+void on_upgrade(int32_t previous_state_version) {
+  (void)previous_state_version;
+  struct {
+    uint32_t time;
+    uint32_t unused[2];
+    bool is_off_route;
+    uint8_t change_count;
+  } old;
+  read_old_state(&old, sizeof old);
+  finish_upgrade(&(Summary){.is_off_route = old.is_off_route, .change_count = old.change_count}, old.time);
 }

@@ -6,7 +6,7 @@
 
 typedef struct {
   int32_t length;
-  char bytes[124];
+  char bytes[188];
 } Text;
 
 static inline void append_char(Text *text, char character) {

@@ -1,106 +1,84 @@
 // Alerts when the tank loses more fuel than the distance and the time explain, as ../fuel_theft.c does.
 
-const THRESHOLD_LITERS = 10;
+const MICROLITERS_PER_LITER = 1_000_000;
+const MICROLITERS_PER_DECILITER = 100_000;
+const THRESHOLD_MICROLITERS = 10 * MICROLITERS_PER_LITER;
 const MAX_LEVEL_DECILITERS = 20000;
-const IDLE_SECONDS_PER_DECILITER = 90;
-const ZERO_LEVEL_INTERVAL_SECONDS = 30;
-const MIN_CRUISING_SPEED_KPH = 20;
+const CONFIRMATION_COUNT = 3;
+const MICROLITERS_PER_METER = 500;
+const MICROLITERS_PER_SECOND = 1111;
+const MAX_STEP_SECONDS = 300;
+const MAX_PARKED_STEP_METERS = 50;
+const MIN_ZERO_SECONDS = 60;
 
-function createTrack(odometer = 0) {
-  return { odometer, expectedDeciliters: 0, changeLiters: 0, changeCount: 0, hasOdometerJump: false, wasCruising: false };
+const INITIAL_SUMMARY = {
+  previous: null,
+  expectedMicroliters: 0,
+  parkedExpectedMicroliters: 0,
+  parkedCount: 0,
+  zeroStartSeconds: null,
+  levels: [],
+};
+
+// A sensor that drops out reads 0, so that level counts only once it has lasted.
+function acceptLevel(summary, entry) {
+  summary.zeroStartSeconds = entry[MEASUREMENT] > 0 ? null : (summary.zeroStartSeconds ?? entry[TIME]);
+  return summary.zeroStartSeconds === null || entry[TIME] - summary.zeroStartSeconds >= MIN_ZERO_SECONDS;
 }
 
-// A sensor that drops out reads 0 or its maximum. A level of 0 that lasts is believed.
-function isValidLevel(timeline, time, level) {
-  if (level > 0) return level <= MAX_LEVEL_DECILITERS;
-  const elapsed = time - timeline.liveSeconds;
-  return timeline.live.changeCount > 0 ? elapsed >= ZERO_LEVEL_INTERVAL_SECONDS : elapsed > MAX_REPORT_INTERVAL_SECONDS;
+const isParked = (entry) => entry[SPEED] < MIN_DRIVING_SPEED_KPH && entry[MEASUREMENT] > 0;
+
+// Subtracts the normal use since the previous entry. Returns whether the vehicle was parked throughout.
+function applyStep(summary, entry, alerts) {
+  const { previous } = summary;
+  const isFault = isClockFault(previous, entry);
+  if (isFault) alerts.push(createAlert("clock_fault", entry, { odometer_meters: entry[ODOMETER] }));
+  const seconds = entry[TIME] - previous[TIME];
+  const meters = isFault ? 0 : entry[ODOMETER] - previous[ODOMETER];
+  const used = meters * MICROLITERS_PER_METER + Math.min(seconds, MAX_STEP_SECONDS) * MICROLITERS_PER_SECOND;
+  summary.expectedMicroliters = Math.max(summary.expectedMicroliters - used, 0);
+  summary.parkedExpectedMicroliters = Math.max(summary.parkedExpectedMicroliters - used, 0);
+  return !isFault && seconds <= MAX_STEP_SECONDS && meters <= MAX_PARKED_STEP_METERS && isParked(previous) && isParked(entry);
 }
 
-// Returns whether the spare track is ahead in time but not in distance, so that its time was wrong.
-function isSpareTrackStale({ live, liveSeconds, spare, spareSeconds }, time) {
-  return (
-    spareSeconds > liveSeconds &&
-    time > spareSeconds &&
-    time - liveSeconds <= MAX_RESEND_AGE_SECONDS &&
-    live.expectedDeciliters > 0 &&
-    toInt16(spare.odometer - live.odometer) <= 0
-  );
-}
-
-// Lowers the expected level by the most that the vehicle can have used since the last report.
-function subtractNormalUse({ track, isBackward, elapsedSeconds }, report, level) {
-  const odometer = getOdometer(report);
-  let driven = toUint16(isBackward ? track.odometer - odometer : odometer - track.odometer);
-  const maxDriven = getMaxDistance(elapsedSeconds);
-  const isCruising = report.speedKph >= MIN_CRUISING_SPEED_KPH && report.speedKph <= MAX_SPEED_KPH;
-  if (driven > maxDriven) {
-    const isForward = toInt16(driven) > 0 && driven <= report.odometerMeters / ODOMETER_UNIT_METERS;
-    const hasLoss = track.changeCount > 0 && track.changeLiters < 0;
-    const explainsLevel = track.expectedDeciliters - driven - level < THRESHOLD_LITERS * 10;
-    // A jump from 0 is the end of a sensor dropout, not a distance.
-    track.hasOdometerJump = isForward && track.odometer !== 0 && !hasLoss && explainsLevel;
-  } else if (driven === 0 && elapsedSeconds > MAX_REPORT_INTERVAL_SECONDS) {
-    // The odometer is stuck or has dropped out, so the distance in this gap is unknown.
-    const isDropout = report.odometerMeters === 0 && elapsedSeconds > MAX_REPETITION_AGE_SECONDS;
-    if (isDropout || (isCruising && track.wasCruising)) driven = maxDriven;
+function compareLevels(summary, entry, alerts) {
+  const lowest = Math.min(...summary.levels) * MICROLITERS_PER_DECILITER;
+  const highest = Math.max(...summary.levels) * MICROLITERS_PER_DECILITER;
+  const isTheft = summary.parkedExpectedMicroliters - highest >= THRESHOLD_MICROLITERS;
+  const missing = (isTheft ? summary.parkedExpectedMicroliters : summary.expectedMicroliters) - highest;
+  if (missing >= THRESHOLD_MICROLITERS) {
+    const fields = { missing_liters: Math.floor(missing / MICROLITERS_PER_LITER) };
+    alerts.push(createAlert(isTheft ? "fuel_theft" : "fuel_unexplained", entry, fields));
+    summary.expectedMicroliters = summary.parkedExpectedMicroliters = 0;
   }
-  track.wasCruising = isCruising;
-  track.odometer = odometer;
-
-  const endTime = report.timeSeconds + (isBackward ? elapsedSeconds : 0);
-  const idled =
-    divideIntegers(endTime, IDLE_SECONDS_PER_DECILITER) -
-    divideIntegers(endTime - elapsedSeconds, IDLE_SECONDS_PER_DECILITER);
-  track.expectedDeciliters = Math.max(track.expectedDeciliters - Math.min(driven, maxDriven) - idled, 0);
+  summary.expectedMicroliters = Math.max(summary.expectedMicroliters, lowest);
+  if (summary.parkedCount >= CONFIRMATION_COUNT) {
+    summary.parkedExpectedMicroliters = Math.max(summary.parkedExpectedMicroliters, lowest);
+  }
 }
 
-// Returns the change in liters that `level` confirms, or 0 if there is none or distance may explain it.
-function applyLevel(track, level, isParked) {
-  const difference = level - track.expectedDeciliters;
-  const liters = divideIntegers(difference, 10);
-  let confirmedLiters = 0;
-  if (Math.abs(liters) < THRESHOLD_LITERS) {
-    // A moving average follows the noise. A siphon is slow, so losses add up while parked.
-    if (difference > 0 || !isParked) track.expectedDeciliters += divideIntegers(difference, 4);
-  } else {
-    if (liters < 0 !== track.changeLiters < 0) track.changeCount = 0;
-    if (track.changeCount === 0 || Math.abs(liters) < Math.abs(track.changeLiters)) track.changeLiters = liters;
-    if (++track.changeCount < CONFIRMATION_COUNT) return 0;
-    track.expectedDeciliters += track.changeLiters * 10;
-    if (!track.hasOdometerJump) confirmedLiters = track.changeLiters;
-  }
-  track.changeCount = 0;
-  track.hasOdometerJump = false;
-  return confirmedLiters;
+// An entry's measurement is its level, in deciliters.
+function applyEntry(summary, entry) {
+  const alerts = [];
+  if (!acceptLevel(summary, entry)) return alerts;
+  if (!summary.previous || !applyStep(summary, entry, alerts)) summary.parkedCount = summary.parkedExpectedMicroliters = 0;
+  summary.previous = entry;
+  summary.parkedCount++;
+  summary.levels = [entry[MEASUREMENT], ...summary.levels.slice(0, CONFIRMATION_COUNT - 1)];
+  if (summary.levels.length === CONFIRMATION_COUNT) compareLevels(summary, entry, alerts);
+  return alerts;
 }
 
 export function onMessage(message, context) {
   const report = parseReport(message);
-  const timeline = loadTimeline(context, createTrack);
-  const time = report.timeSeconds;
   // The median filters out the spikes of sloshing fuel.
   const level = report.fuelDeciliters.sort()[report.fuelDeciliters.length >> 1];
-  if (!isValidLevel(timeline, time, level)) return;
-  if (isSpareTrackStale(timeline, time)) saveLiveTrack(timeline);
-  // An old report with more fuel than the tank has now is from before a theft.
-  const expected = timeline.live.expectedDeciliters;
-  const step = placeReport(timeline, report, expected > 0 && level - expected >= THRESHOLD_LITERS * 10);
-  if (step === null) return;
-  if (step.elapsedSeconds === 0) Object.assign(step.track, createTrack());
+  if (level <= MAX_LEVEL_DECILITERS) addEntry(context, createEntry(report, level));
+}
 
-  // Backward in time, the empty part of the tank shrinks as the level does forward.
-  const trackLevel = step.isBackward ? MAX_LEVEL_DECILITERS - level : level;
-  subtractNormalUse(step, report, trackLevel);
-  const changeLiters = applyLevel(step.track, trackLevel, report.speedKph < MIN_DRIVING_SPEED_KPH);
-  if (changeLiters >= 0) return;
-  context.emit({ alert: "fuel_theft", device_time: time, missing_liters: -changeLiters });
+export const stateVersion = 2;
 
-  // The other track may be about to confirm the same theft, so it starts again.
-  if (step.isBackward) {
-    timeline.live = createTrack(timeline.live.odometer);
-  } else {
-    timeline.spare = createTrack();
-    closeGap(timeline);
-  }
+export function onUpgrade(previousStateVersion, context) {
+  const { live, liveSeconds } = context.state;
+  finishUpgrade(context, { expectedMicroliters: live.expectedDeciliters * MICROLITERS_PER_DECILITER }, liveSeconds);
 }

@@ -3,8 +3,9 @@
 const LEAVE_METERS = 200;
 const RETURN_METERS = 100;
 const METERS_PER_MICRODEGREE = 111195 * 1e-6;
+const CONFIRMATION_COUNT = 3;
 
-const createTrack = () => ({ odometer: 0, isOffRoute: false, changeCount: 0 });
+const INITIAL_SUMMARY = { isOffRoute: false, changeCount: 0 };
 
 // The Taylor series of the cosine, so that distances equal those of ../geometry.h.
 function getLongitudeScale(latitudeDegrees) {
@@ -48,35 +49,26 @@ function hasValidPosition({ latitudeMicrodegrees: latitude, longitudeMicrodegree
   return (latitude !== 0 || longitude !== 0) && Math.abs(latitude) <= 90e6 && Math.abs(longitude) <= 180e6;
 }
 
+// An entry's measurement is its distance from the route, in meters.
+function applyEntry(summary, entry) {
+  const isOffRoute = entry[MEASUREMENT] > (summary.isOffRoute ? RETURN_METERS : LEAVE_METERS);
+  summary.changeCount = isOffRoute === summary.isOffRoute ? 0 : summary.changeCount + 1;
+  if (summary.changeCount < CONFIRMATION_COUNT) return [];
+  summary.isOffRoute = isOffRoute;
+  summary.changeCount = 0;
+  return isOffRoute ? [createAlert("route_deviation", entry, { distance_meters: entry[MEASUREMENT] })] : [];
+}
+
 export function onMessage(message, context) {
   const report = parseReport(message);
   if (report.waypointCount > MAX_WAYPOINT_COUNT) throw new Error(`waypoint_count is greater than ${MAX_WAYPOINT_COUNT}`);
   if (!hasValidPosition(report)) return;
-  const timeline = loadTimeline(context, createTrack);
-  const time = report.timeSeconds;
-  // The live track has seen the reports from gapEndSeconds on.
-  if (precedesLiveTrack(timeline, report) && time >= (timeline.gapEndSeconds ?? 0)) return;
-  const step = placeReport(timeline, report, false);
-  if (step === null) return;
-  const { track, isBackward, elapsedSeconds } = step;
-  if (elapsedSeconds > MAX_REPORT_INTERVAL_SECONDS && timeline.spareSeconds === time - elapsedSeconds) {
-    timeline.gapEndSeconds = time;
-  }
-  if (isBackward && elapsedSeconds === 0) {
-    // The live track reports a deviation that lasts beyond the end of the gap.
-    track.isOffRoute ||= track.changeCount > 0;
-    track.changeCount = 0;
-  }
-  track.odometer = getOdometer(report);
+  addEntry(context, createEntry(report, report.waypointCount > 0 ? getRouteDistanceMeters(report) : 0));
+}
 
-  const meters = report.waypointCount > 0 ? getRouteDistanceMeters(report) : 0;
-  const isOffRoute = meters > (track.isOffRoute ? RETURN_METERS : LEAVE_METERS);
-  track.changeCount = isOffRoute === track.isOffRoute ? 0 : track.changeCount + 1;
-  if (track.changeCount < CONFIRMATION_COUNT) return;
-  track.isOffRoute = isOffRoute;
-  track.changeCount = 0;
-  if (!isOffRoute) return;
-  context.emit({ alert: "route_deviation", device_time: time, distance_meters: meters });
-  // If this report's time is wrong, the spare track takes over, and must not alert again.
-  if (!hasBacklog(timeline)) timeline.spare = { ...track };
+export const stateVersion = 2;
+
+export function onUpgrade(previousStateVersion, context) {
+  const { isOffRoute, changeCount } = context.state.live;
+  finishUpgrade(context, { isOffRoute, changeCount }, context.state.liveSeconds);
 }

@@ -52,7 +52,7 @@ final class RouteDeviationModel implements DetectorModel {
     return DetectorModel.formatAlert("route_deviation", time, "distance_meters", meters);
   }
 
-  private static boolean hasValidPosition(byte[] report) {
+  static boolean hasValidPosition(byte[] report) {
     long latitude = getInt(report, TelemetryReport.POSITION_OFFSET);
     long longitude = getInt(report, TelemetryReport.POSITION_OFFSET + Integer.BYTES);
     return (latitude != 0 || longitude != 0)
@@ -60,7 +60,7 @@ final class RouteDeviationModel implements DetectorModel {
         && Math.abs(longitude) <= 180_000_000;
   }
 
-  private static long getRouteDistanceMeters(byte[] report) {
+  static long getRouteDistanceMeters(byte[] report) {
     double latitude = getInt(report, TelemetryReport.POSITION_OFFSET);
     double longitude = getInt(report, TelemetryReport.POSITION_OFFSET + Integer.BYTES);
     double radians = latitude * 1e-6 * (Math.PI / 180);

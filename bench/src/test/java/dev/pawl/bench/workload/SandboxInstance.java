@@ -13,20 +13,21 @@ import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.Trap;
 import dev.pawl.sandbox.WasmRuntime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One instance of a module, in the sandbox and on the host that a node uses. */
 final class SandboxInstance {
-  static final long NOW_MILLIS = 1_000_000;
+  static final long NOW_MILLIS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
 
   final List<byte[]> outputs = new ArrayList<>();
-  private final DetachedInstance instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
-  private final GuestModule module;
+  private DetachedInstance instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
+  private final WasmRuntime runtime = new WasmRuntime();
   private final CallbackContext context;
+  private GuestModule module;
 
   SandboxInstance(byte[] wasm) throws InvalidModuleException {
-    var runtime = new WasmRuntime();
     module = runtime.load(wasm);
     context = new CallbackContext(runtime.createExecutor());
   }
@@ -38,6 +39,18 @@ final class SandboxInstance {
 
   void fireTimer(int id) {
     runCallback(new Invocation().setEvent(Callback.TIMER, id, new Slice()));
+  }
+
+  /** Replaces the module, and converts the state from layout 1. */
+  void upgrade(byte[] wasm) throws InvalidModuleException {
+    module = runtime.load(wasm);
+    runCallback(new Invocation().setEvent(Callback.UPGRADE, 1, new Slice()));
+  }
+
+  /** Discards the timers and outputs, and replaces the state. */
+  void reset(byte[] state) {
+    instance = new DetachedInstance(state, Bytes.EMPTY);
+    outputs.clear();
   }
 
   private void runCallback(Invocation invocation) {

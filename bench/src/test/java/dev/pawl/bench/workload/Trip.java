@@ -72,9 +72,14 @@ final class Trip {
         first, count, TelemetryReport.POSITION_OFFSET + Integer.BYTES, _ -> longitudeMicrodegrees);
   }
 
+  /** Stops the vehicle for {@code count} reports, after which its odometer continues. */
   Trip park(int first, int count) {
-    int odometerMeters = getInt(reports.get(first), TelemetryReport.ODOMETER_OFFSET);
-    mapInt(first, count, TelemetryReport.ODOMETER_OFFSET, _ -> odometerMeters);
+    int offset = TelemetryReport.ODOMETER_OFFSET;
+    int end = first + count;
+    int parkedMeters = getInt(reports.get(first), offset);
+    int skippedMeters = getInt(reports.get(Math.min(end, reports.size() - 1)), offset) - parkedMeters;
+    mapInt(first, count, offset, _ -> parkedMeters);
+    mapInt(end, reports.size() - end, offset, meters -> meters - skippedMeters);
     return setShort(first, count, TelemetryReport.SPEED_OFFSET, 0);
   }
 

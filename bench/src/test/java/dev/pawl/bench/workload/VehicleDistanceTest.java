@@ -1,77 +1,162 @@
 package dev.pawl.bench.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.pawl.sandbox.InvalidModuleException;
-import dev.pawl.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.SplittableRandom;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The example {@code vehicle_distance}, on a trip around a circle. */
+/** The example {@code vehicle_distance}. */
 class VehicleDistanceTest {
-  private static final int ROW_COUNT = 300;
-  private static final double STEP_METERS = 200;
-  private static final double TRIP_METERS = (ROW_COUNT - 1) * STEP_METERS;
+  private static final int WINDOW_SIZE = 1_024;
+  private static final long START_MILLIS = 1_709_250_000_000L;
 
-  private record Row(long timeSeconds, double latitude, double longitude) {}
+  /** The coordinates are in units of 10 microdegrees. */
+  private record Row(long timeMillis, long latitude, long longitude) {}
 
-  private static List<String> run(List<String> payloads) throws InvalidModuleException {
-    var instance = new SandboxInstance(GuestBinaries.readBenchmarkGuest("vehicle_distance"));
+  private static List<String> run(List<String> payloads) throws Exception {
+    var instance = new SandboxInstance(Examples.readBinary("vehicle_distance"));
     payloads.forEach(payload -> instance.send(payload.getBytes(UTF_8)));
     return instance.getTextOutputs();
   }
 
-  /** Asserts that a changed trip is as long as the true one, less at most {@code lostStepCount}. */
-  private static void assertTripMeters(int lostStepCount, Consumer<List<Row>> change)
-      throws Exception {
-    List<Row> rows = new ArrayList<>();
-    double radiusDegrees = 10_000 / 111_195.0;
-    for (int index = 0; index < ROW_COUNT; index++) {
-      double angle = index * STEP_METERS / 10_000;
-      // The circle is on the equator, across the 180th meridian, and the time passes a leap day.
-      double longitude = 180 + radiusDegrees * Math.cos(angle);
+  /** Returns the measured meters, the unmeasured meters and the count of unmeasured steps. */
+  private static double[] computeReference(List<Row> sorted) {
+    double[] totals = new double[3];
+    for (int index = 1; index < sorted.size(); index++) {
+      Row from = sorted.get(index - 1);
+      Row to = sorted.get(index);
+      double east = Math.IEEEremainder(to.longitude - from.longitude, 360e5);
+      double scale = Math.cos(Math.toRadians((from.latitude + to.latitude) / 2e5));
+      double meters = Math.hypot(to.latitude - from.latitude, east * scale) * 1.11195;
+      double seconds = (to.timeMillis - from.timeMillis) / 1e3;
+      boolean isMeasured = seconds <= 300 && meters <= 70 * seconds;
+      totals[isMeasured ? 0 : 1] += meters;
+      totals[2] += isMeasured ? 0 : 1;
+    }
+    return totals;
+  }
+
+  /** Returns sorted rows with pauses and jumps, near the 180th meridian and across a leap day. */
+  private static List<Row> createRandomTrip(SplittableRandom random) {
+    List<Row> rows = new ArrayList<>(List.of(new Row(START_MILLIS, 1_000_000, 17_999_900)));
+    while (rows.size() < 2_500) {
+      Row last = rows.getLast();
+      int range = random.nextInt(50) == 0 ? 5_000 : 100;
       rows.add(
           new Row(
-              1_709_250_000L + 20L * index,
-              radiusDegrees * Math.sin(angle),
-              longitude > 180 ? longitude - 360 : longitude));
+              last.timeMillis + 250L * random.nextInt(random.nextInt(20) == 0 ? 2_400 : 120),
+              last.latitude + random.nextInt(-range, range),
+              Math.floorMod(last.longitude + random.nextInt(-range, range) + 18_000_000, 36_000_000)
+                  - 18_000_000));
     }
-    change.accept(rows);
+    return rows.stream()
+        .distinct()
+        .sorted(
+            comparingLong(Row::timeMillis)
+                .thenComparingLong(Row::latitude)
+                .thenComparingLong(Row::longitude))
+        .toList();
+  }
+
+  /** Has any of the accepted formats of a time, so that a misread one disorders the rows. */
+  private static String formatRow(Row row, int format) {
+    Instant time = Instant.ofEpochMilli(row.timeMillis);
+    String timestamp =
+        switch (format) {
+          case 0 -> Double.toString(row.timeMillis / 1e3);
+          case 1 -> Long.toString(row.timeMillis);
+          case 2 -> '"' + time.toString().replace('T', ' ').replace("Z", "") + '"';
+          default ->
+              time.atOffset(ZoneOffset.ofHoursMinutes(-3, format == 5 ? 0 : -30))
+                  .format(
+                      DateTimeFormatter.ofPattern(
+                          "\"yyyy-MM-dd'T'HH:mm:ss.SSS" + "X".repeat(6 - format) + '"'));
+        };
+    return "{\"timestamp\":%s,\"latitude\":%s,\"longitude\":%s}"
+        .formatted(timestamp, row.latitude / 1e5, row.longitude / 1e5);
+  }
+
+  private static String formatRow(int seconds, int latitude) {
+    return formatRow(new Row(START_MILLIS + 1_000L * seconds, latitude, 800_000), 1);
+  }
+
+  @Test
+  void anyOrderWithinTheWindowEndsAtTheReferenceResult() throws Exception {
+    for (int seed = 0; seed < 6 * Integer.getInteger("pawl.differential.scale", 1); seed++) {
+      var random = new SplittableRandom(seed);
+      List<Row> rows = createRandomTrip(random);
+      // A few rows with one time may lie on both sides of a block's end.
+      List<String> payloads =
+          Examples.shuffleWithinWindow(rows, WINDOW_SIZE - 4, random).stream()
+              .map(row -> formatRow(row, random.nextInt(6)))
+              .toList();
+      String output = run(payloads).getLast();
+      assertThat(output).startsWith("row " + payloads.size() + ":");
+      double[] totals =
+          Pattern.compile("[0-9]+")
+              .matcher(output)
+              .results()
+              .skip(1)
+              .map(MatchResult::group)
+              .mapToDouble(Double::parseDouble)
+              .toArray();
+      double[] expected = computeReference(rows);
+      assertThat(totals).as("seed %d", seed).containsExactly(expected, within(1.01));
+      assertThat(totals[2]).isEqualTo(expected[2]);
+    }
+  }
+
+  @Test
+  void saysWhyItRejectsARow() throws Exception {
     List<String> payloads = new ArrayList<>();
-    for (Row row : rows) {
-      payloads.add(
-          "{\"timestamp\":%s,\"latitude\":%s,\"longitude\":%s}"
-              .formatted(
-                  formatTime(row.timeSeconds, payloads.size()), row.latitude, row.longitude));
+    for (int index = 0; index <= WINDOW_SIZE; index++) {
+      payloads.add(formatRow(index, 0));
     }
-    double meters = Double.parseDouble(run(payloads).getLast().split(" ", -1)[2]);
-    assertThat(meters).isCloseTo(TRIP_METERS - lostStepCount * STEP_METERS, within(20.0));
+    payloads.addAll(
+        List.of(
+            formatRow(0, 0),
+            formatRow(1, 0),
+            formatRow(5 * Glitch.YEAR_SECONDS, 0),
+            "{\"latitude\":0,\"longitude\":8}",
+            "{\"timestamp\":\"noon\",\"latitude\":0,\"longitude\":8}"));
+    assertThat(run(payloads))
+        .endsWith(
+            "row 1025: 0 m traveled",
+            "row 1026: 0 m traveled (rejected: too old)",
+            "row 1027: 0 m traveled (repeated)",
+            "row 1028: 0 m traveled (rejected: timestamp in the future)",
+            "row 1029: 0 m traveled (rejected: no timestamp)",
+            "row 1030: 0 m traveled (rejected: invalid timestamp)");
   }
 
-  /** Alternates between the accepted formats, so that a misread one disorders the rows. */
-  private static String formatTime(long seconds, int index) {
-    Instant time = Instant.ofEpochSecond(seconds);
-    return switch (seconds < 1e9 ? 0 : index % 4) {
-      case 0 -> Long.toString(seconds);
-      case 1 -> Long.toString(seconds * 1_000);
-      case 2 -> '"' + time.toString().replace('T', ' ').replace("Z", "") + '"';
-      default -> "\"" + time.plusMillis(250).atOffset(ZoneOffset.ofHoursMinutes(-3, -30)) + '"';
-    };
-  }
-
-  private static Consumer<List<Row>> replace(int first, int count, UnaryOperator<Row> change) {
-    return rows -> rows.subList(first, first + count).replaceAll(change);
+  /** The benchmark's guest is the example of release 0.2.0. */
+  @Test
+  void upgradeKeepsTheRowCountAndTheDistance() throws Exception {
+    var instance = new SandboxInstance(GuestBinaries.readBenchmarkGuest("vehicle_distance"));
+    instance.send(formatRow(0, 0).getBytes(UTF_8));
+    instance.send(formatRow(20, 1_000).getBytes(UTF_8));
+    instance.upgrade(Examples.readBinary("vehicle_distance"));
+    instance.send(formatRow(20, 1_000).getBytes(UTF_8));
+    instance.send(formatRow(40, 2_000).getBytes(UTF_8));
+    assertThat(instance.getTextOutputs())
+        .endsWith("row 3: 1111 m traveled (rejected: too old)", "row 4: 2223 m traveled");
+    assertThat(ByteBuffer.wrap(instance.getState()).order(ByteOrder.LITTLE_ENDIAN).getInt())
+        .isEqualTo(4);
   }
 
   @Test
@@ -96,86 +181,19 @@ class VehicleDistanceTest {
             "row 5: 2223 m traveled (no valid position)",
             "row 6: 2223 m traveled (no valid position)",
             "row 7: 2223 m traveled (no valid position)",
-            "row 8: 2223 m traveled (position jump)",
-            "row 9: 3335 m traveled");
+            "row 8: 2223 m traveled, 111195 m in 1 step unmeasured",
+            "row 9: 2223 m traveled, 221278 m in 2 steps unmeasured");
   }
 
   @Test
-  void skipsPositionJumps() throws Exception {
-    assertTripMeters(0, replace(100, 5, row -> new Row(row.timeSeconds, 0, 0)));
-    assertTripMeters(
-        0, replace(100, 2, row -> new Row(row.timeSeconds, row.latitude + 0.05, row.longitude)));
-    // A wrong first position, and a lasting jump, cost the rows that it takes to recognize them.
-    assertTripMeters(3, replace(0, 1, row -> new Row(row.timeSeconds, 50, 8)));
-    assertTripMeters(
-        3, replace(100, 200, row -> new Row(row.timeSeconds, row.latitude + 1, row.longitude)));
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {160_000_000, 3_600, -3_600, -1_700_000_000})
-  void wrongClockDoesNotChangeTheDistance(long seconds) throws Exception {
-    for (int count : new int[] {1, 10, 200}) {
-      assertTripMeters(
-          0,
-          replace(
-              100, count, row -> new Row(row.timeSeconds + seconds, row.latitude, row.longitude)));
-    }
-  }
-
-  @Test
-  void rowsThatAreResentMuchLaterDoNotChangeTheDistance() throws Exception {
-    assertTripMeters(0, rows -> rows.addAll(250, List.copyOf(rows.subList(20, 120))));
-    assertTripMeters(0, rows -> rows.addAll(250, List.copyOf(rows.subList(20, 120).reversed())));
-    assertTripMeters(0, rows -> rows.addAll(List.copyOf(rows)));
-  }
-
-  @Test
-  void recognizesTheLast4096RowsOfAVehicleThatStaysNearby() throws Exception {
-    List<String> payloads = new ArrayList<>();
-    for (int index = 0; index < 5_000; index++) {
-      payloads.add(
-          "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":8}"
-              .formatted(1_709_250_000 + 20 * index, 50 + index % 2 * 0.001));
-    }
-    payloads.addAll(List.copyOf(payloads.subList(5_000 - 4_096, 5_000)));
-    List<String> outputs = run(payloads);
-    assertThat(outputs.getLast().split(" ", -1)[2]).isEqualTo(outputs.get(4_999).split(" ", -1)[2]);
-  }
-
-  /** Returns 60 rows, of which {@code wrongTimeCount} from the third are an hour ahead. */
-  private static List<String> createCircularTrip(double radiansPerRow, int wrongTimeCount) {
-    List<String> payloads = new ArrayList<>();
-    for (int index = 0; index < 60; index++) {
-      // A circle with a radius of about 1 km.
-      payloads.add(
-          "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":%s}"
-              .formatted(
-                  1_709_250_000
-                      + 20 * index
-                      + (index >= 2 && index < 2 + wrongTimeCount ? 3_600 : 0),
-                  Math.sin(index * radiansPerRow) / 100,
-                  8 + Math.cos(index * radiansPerRow) / 100));
-    }
-    return payloads;
-  }
-
-  @Test
-  void liveRowAfterALapWithAWrongClockIsNoBacklog() throws Exception {
-    assertThat(run(createCircularTrip(0.2, 30)).getLast())
-        .isEqualTo(run(createCircularTrip(0.2, 0)).getLast());
-  }
-
-  @Test
-  @ExpectedFailure(value = "backlog-distance", message = "distance with the backlog")
   void backlogOfALapAfterOneLiveRowIsInserted() throws Exception {
-    List<String> payloads = createCircularTrip(0.1, 0);
+    List<String> payloads = createCircularTrip();
     String expected = run(payloads).getLast();
     Collections.rotate(payloads.subList(2, 58), 1);
     assertThat(run(payloads).getLast()).as("distance with the backlog").isEqualTo(expected);
   }
 
   @Test
-  @ExpectedFailure(value = "clients10/01", message = "distance with the backlog")
   void backlogThatStartsWithAPauseIsInserted() throws Exception {
     List<String> payloads = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
@@ -189,15 +207,6 @@ class VehicleDistanceTest {
   }
 
   @Test
-  void backlogRightAfterParkingIsInserted() throws Exception {
-    assertTripMeters(
-        0,
-        replace(0, 50, row -> new Row(row.timeSeconds - 7_200, row.latitude, row.longitude))
-            .andThen(rows -> Collections.rotate(rows.subList(51, 84), 3)));
-  }
-
-  @Test
-  @ExpectedFailure(value = "clients8/03", message = "distance with the backlog")
   void backlogAfterAShortStepIsInserted() throws Exception {
     List<String> payloads = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
@@ -216,51 +225,8 @@ class VehicleDistanceTest {
     assertThat(run(payloads).getLast()).as("distance with the backlog").isEqualTo(expected);
   }
 
-  @Test
-  void liveRowAfterOneWrongTimeAndShortStepsIsNoBacklog() throws Exception {
-    assertTripMeters(
-        0,
-        replace(0, 50, row -> new Row(row.timeSeconds - 15, row.latitude, row.longitude))
-            .andThen(
-                replace(
-                    51, 1, row -> new Row(row.timeSeconds + 3_600, row.latitude, row.longitude))));
-  }
-
-  /** Returns 30 rows. The third is 330 m off the route, and {@code aheadSeconds} ahead. */
-  private static List<String> createTripWithOutlier(
-      int firstStepSeconds, int stepSeconds, int aheadSeconds) {
-    List<String> payloads = new ArrayList<>();
-    for (int index = 0; index < 30; index++) {
-      int seconds = index == 0 ? 0 : firstStepSeconds + (index - 1) * stepSeconds;
-      payloads.add(
-          "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":%s}"
-              .formatted(
-                  1_709_250_000 + seconds + (index == 2 ? aheadSeconds : 0),
-                  index == 2 ? 0.003 : 0,
-                  8 + index * 0.0005));
-    }
-    return payloads;
-  }
-
-  @ParameterizedTest
-  @CsvSource({"20, 20, 3600", "59, 40, 3600", "40, 20, 3620"})
-  void liveRowAfterOneWrongTimeAndPositionIsNoBacklog(
-      int firstStepSeconds, int stepSeconds, int aheadSeconds) throws Exception {
-    assertThat(run(createTripWithOutlier(firstStepSeconds, stepSeconds, aheadSeconds)).getLast())
-        .isEqualTo(run(createTripWithOutlier(firstStepSeconds, stepSeconds, 0)).getLast());
-  }
-
-  @Test
-  void backlogThatPassesNearTheNewestPositionIsInserted() throws Exception {
-    List<String> payloads = createCircularTrip(0.1, 0);
-    String expected = run(payloads).getLast();
-    Collections.rotate(payloads.subList(2, 58), 8);
-    assertThat(run(payloads).getLast()).isEqualTo(expected);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {20, 60, 120})
-  @ExpectedFailure(value = "kafka4/02", message = "backlogCount")
   void backlogBetweenLiveRowsOfAShuttleIsInserted(int intervalSeconds) throws Exception {
     for (int backlogCount = 30; backlogCount < 70; backlogCount++) {
       List<String> payloads = new ArrayList<>();
@@ -278,12 +244,18 @@ class VehicleDistanceTest {
     }
   }
 
-  @Test
-  void orderAndRepetitionDoNotChangeTheDistance() throws Exception {
-    assertTripMeters(0, rows -> Collections.swap(rows, 100, 101));
-    assertTripMeters(0, rows -> rows.addAll(120, List.copyOf(rows.subList(100, 120))));
-    assertTripMeters(0, rows -> Collections.reverse(rows.subList(50, 250)));
-    assertTripMeters(0, rows -> Collections.rotate(rows.subList(50, 200), 5));
-    assertTripMeters(0, Collections::reverse);
+  private static List<String> createCircularTrip() {
+    List<String> payloads = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      // A circle with a radius of about 1 km.
+      payloads.add(
+          "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":%s}"
+              .formatted(
+                  1_709_250_000
+                      + 20 * index,
+                  Math.sin(index * 0.1) / 100,
+                  8 + Math.cos(index * 0.1) / 100));
+    }
+    return payloads;
   }
 }
