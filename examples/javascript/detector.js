@@ -22,9 +22,10 @@ function subtractAlerts(alerts, others) {
 
 // Retracts the alerts that exist only without the entry at `newIndex`, and emits those that exist only with it.
 function emitDifference(context, newIndex) {
-  const { summary, entries } = context.state;
-  const withEntry = { ...summary };
-  for (let index = 0; index < newIndex; index++) applyEntry(withEntry, entries[index]);
+  const { summary, latestSummary, entries } = context.state;
+  const isNewest = newIndex === entries.length - 1;
+  const withEntry = { ...(isNewest ? latestSummary : summary) };
+  for (const entry of isNewest ? [] : entries.slice(0, newIndex)) applyEntry(withEntry, entry);
   const withoutEntry = { ...withEntry };
   const added = applyEntry(withEntry, entries[newIndex]);
   for (const entry of entries.slice(newIndex + 1)) {
@@ -36,7 +37,11 @@ function emitDifference(context, newIndex) {
     added.push(...subtractAlerts(after, before));
   }
   for (const alert of added) context.emit(alert);
+  context.state.latestSummary = withEntry;
 }
+
+// `summary` covers the entries that have left the window, whose times are below `minTime`, and `latestSummary` all.
+const createState = (summary, minTime) => ({ summary: { ...summary }, latestSummary: summary, minTime, entries: [] });
 
 function addEntry(context, entry) {
   const secondsAhead = getSecondsAhead(entry[TIME]);
@@ -44,8 +49,7 @@ function addEntry(context, entry) {
     context.emit(createAlert("rejected", entry, { seconds_ahead: secondsAhead }));
     return;
   }
-  // The summary covers the entries that have left the window, whose times are below minTime.
-  if (!context.state.entries) context.state = { summary: { ...INITIAL_SUMMARY }, minTime: 0, entries: [] };
+  if (!context.state.entries) context.state = createState(INITIAL_SUMMARY, 0);
   const { summary, minTime, entries } = context.state;
   const index = entries.findLastIndex((other) => compareEntries(other, entry) <= 0) + 1;
   if (index > 0 && compareEntries(entries[index - 1], entry) === 0) return;
@@ -65,5 +69,5 @@ function addEntry(context, entry) {
 // Continues from the converted state of an earlier layout, whose newest report had `time`.
 function finishUpgrade(context, summaryFields, time) {
   const minTime = getSecondsAhead(time) > MAX_FUTURE_SECONDS ? 0 : time + 1;
-  context.state = { summary: { ...INITIAL_SUMMARY, ...summaryFields }, minTime, entries: [] };
+  context.state = createState({ ...INITIAL_SUMMARY, ...summaryFields }, minTime);
 }
