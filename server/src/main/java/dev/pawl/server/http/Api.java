@@ -80,6 +80,9 @@ final class Api {
         List.of(
             Route.of("POST", "/v1/messages", bindClient(SendEndpoint::sendToStreams))
                 .withInputs(BODY),
+            Route.of("POST", "/v1/stream-ids", bindClient(SendEndpoint::findStreamIds))
+                .withInputs(BODY)
+                .allowRepeat(),
             Route.of(
                     "POST",
                     STREAM + "/messages",

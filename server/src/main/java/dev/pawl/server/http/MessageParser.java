@@ -54,6 +54,25 @@ final class MessageParser {
     return messages;
   }
 
+  /** Returns the strings of a JSON array, which has at most as many as a send has messages. */
+  static List<String> parseStreamPaths(byte[] body) {
+    String expected = "the body must be a JSON array of at most " + MAX_MESSAGES + " strings";
+    List<String> paths = new ArrayList<>();
+    try (JsonParser parser = FACTORY.createParser(body)) {
+      if (parser.nextToken() == JsonToken.START_ARRAY) {
+        while (parser.nextToken() == JsonToken.VALUE_STRING && paths.size() < MAX_MESSAGES) {
+          paths.add(parser.getText());
+        }
+      }
+      if (parser.hasToken(JsonToken.END_ARRAY) && parser.nextToken() == null) {
+        return paths;
+      }
+    } catch (IOException e) {
+      throw Problems.createInvalidArgument(expected + ": " + e.getMessage());
+    }
+    throw Problems.createInvalidArgument(expected);
+  }
+
   /** Returns the parsed {@code rows} of a body with the whitespace of their JSON payloads. */
   static List<Message> restoreWhitespace(byte[] body, List<InputRow> rows) throws IOException {
     List<Message> restored = new ArrayList<>(rows.stream().map(InputRow::toMessage).toList());

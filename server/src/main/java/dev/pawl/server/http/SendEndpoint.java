@@ -37,6 +37,9 @@ final class SendEndpoint {
   /** A string of RFC 8941, in which a backslash escapes a quote or a backslash. */
   private static final Pattern QUOTED_KEY = Pattern.compile("\"((?:[^\"\\\\]|\\\\[\"\\\\])*+)\"");
 
+  private static final Pattern STREAM_PATH =
+      Pattern.compile("([^/]*)/([^@]*)(?:@([1-9][0-9]{0,9}))?");
+
   /** The approximate memory of a parsed, pending message, apart from its key and payload. */
   private static final long MESSAGE_OVERHEAD_BYTES = 256;
 
@@ -129,7 +132,7 @@ final class SendEndpoint {
     for (InputRow row : rows) {
       Target target =
           targetsByPath.computeIfAbsent(
-              requireNonNull(row.stream()), path -> findTarget(client, path, targets.size()));
+              requireNonNull(row.stream()), path -> findTarget(client, path, "message at index " + targets.size()));
       targets.add(target);
       if (target.refusal() == null) {
         messages.add(createMessage(target.streamId(), row));
@@ -144,6 +147,23 @@ final class SendEndpoint {
               : new SendResult(SendStatus.REJECTED, target.refusal()));
     }
     exchange.respond(createResponse(results, haveSequences(rows)));
+  }
+
+  /** Answers with the id of each stream that the body names, or 0 if there is none. */
+  static void findStreamIds(Exchange exchange, TokenClient client) throws IOException {
+    List<String> paths = MessageParser.parseStreamPaths(exchange.readBody());
+    exchange.reserveMemory(paths.size() * MESSAGE_OVERHEAD_BYTES);
+    ObjectNode response = Responses.createObject();
+    ArrayNode ids = response.putArray("ids");
+    for (String path : paths) {
+      Target target = findTarget(client, path, "stream at index " + ids.size());
+      Failure refusal = target.refusal();
+      if (refusal != null && refusal.code() != ErrorCode.NOT_FOUND) {
+        throw new PawlException(refusal.code(), refusal.message());
+      }
+      ids.add(target.streamId());
+    }
+    exchange.respond(Responses.createJson(response));
   }
 
   private static @Nullable String findFieldParameter(Exchange exchange, String name) {
@@ -174,19 +194,24 @@ final class SendEndpoint {
     return rows;
   }
 
-  private static Target findTarget(TokenClient client, String path, int messageIndex) {
-    int separatorIndex = path.indexOf('/');
-    String tenant = path.substring(0, Math.max(separatorIndex, 0));
-    String stream = path.substring(separatorIndex + 1);
+  private static Target findTarget(TokenClient client, String path, String location) {
+    Matcher parts = STREAM_PATH.matcher(path);
+    if (!parts.matches()) {
+      throw Problems.createInvalidArgument(
+          location + ": a stream must have the form TENANT/STREAM or TENANT/STREAM@ID");
+    }
+    String tenant = requireNonNull(parts.group(1));
+    String stream = requireNonNull(parts.group(2));
+    String expectedId = parts.group(3);
     try {
-      if (separatorIndex < 0) {
-        throw Problems.createInvalidArgument("field \"stream\" must have the form TENANT/STREAM");
-      }
-      return new Target(tenant, stream, client.findSendStreamId(tenant, stream), null);
+      int streamId =
+          expectedId == null
+              ? client.findSendStreamId(tenant, stream)
+              : client.requireSendStreamId(tenant, stream, Long.parseLong(expectedId));
+      return new Target(tenant, stream, streamId, null);
     } catch (PawlException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.PERMISSION_DENIED) {
-        throw new PawlException(
-            e.getCode(), "message at index " + messageIndex + ": " + e.toFailure().message());
+        throw new PawlException(e.getCode(), location + ": " + e.toFailure().message());
       }
       return new Target(tenant, stream, 0, e.toFailure());
     }

@@ -101,6 +101,21 @@ final class TokenClient implements Delegation {
     }
   }
 
+  /** Like {@link #findSendStreamId}, but a stream with another id counts as missing. */
+  int requireSendStreamId(String tenant, String stream, long expectedId) {
+    int streamId = findSendStreamId(tenant, stream);
+    if (streamId != expectedId) {
+      syncCatalog(() -> false);
+      streamId = findSendStreamId(tenant, stream);
+    }
+    if (streamId != expectedId) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND,
+          "stream %s/%s has the id %d, not %d".formatted(tenant, stream, streamId, expectedId));
+    }
+    return streamId;
+  }
+
   /** Returns whether a stream that a partition has reported missing has a successor of its name. */
   boolean isStreamReplaced(String tenant, String stream, int streamId) {
     try {

@@ -20,6 +20,20 @@ paths:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SendCounts" } } } }
         "424": { $ref: "#/components/responses/PartialSend" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/stream-ids:
+    post:
+      operationId: findStreamIds
+      summary: Looks up the ids of streams, with any role. A stream that is removed and created again has another id.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { type: array, maxItems: 10000, items: { type: string, description: "TENANT/STREAM" } } }
+      responses:
+        "200":
+          description: The id of each stream, or 0 if there is none
+          content:
+            application/json: { schema: { type: object, required: [ids], properties: { ids: { type: array, items: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/messages:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -953,7 +967,7 @@ components:
       allOf: [{ $ref: "#/components/schemas/Message" }]
       required: [stream]
       properties:
-        stream: { type: string, description: "TENANT/STREAM" }
+        stream: { type: string, description: "TENANT/STREAM, or TENANT/STREAM@ID, which gets NOT_FOUND unless the stream has that id." }
     SendCounts:
       type: object
       required: [applied, duplicates]

@@ -61,6 +61,37 @@ class ManyStreamsTest extends HttpTestBase {
   }
 
   @Test
+  void aMessageWithAStreamIdDoesNotReachANamesake() throws Exception {
+    createTenant("namesake");
+    Caller sender = new Caller(2, createToken("namesake", "send").get("secret").asText(), "");
+    String names = "[\"namesake/gps\",\"namesake/none\"]";
+    String ids = sender.callSuccessfully("POST", "/v1/stream-ids", names);
+    assertThat(ids.strip()).matches("\\{\"ids\":\\[[1-9][0-9]*,0]}");
+    String path = "namesake/gps@" + ids.substring(ids.indexOf('[') + 1, ids.indexOf(','));
+    sender.callSuccessfully("POST", "/v1/messages", createMessage(path, "a", 1));
+    operator.callSuccessfully("DELETE", "/v1/tenants/namesake", "");
+    Caller namesake = createTenant("namesake");
+
+    String body = createMessage("namesake/gps", "a", 2) + createMessage(path, "a", 3);
+    assertThat(operator.call("POST", "/v1/messages", body).body())
+        .contains("\"rejected_indexes\":[1],\"rejected_codes\":[\"NOT_FOUND\"]");
+    assertThat(getState(namesake, "a")).asString(UTF_8).isEqualTo("2");
+    assertThat(operator.callSuccessfully("POST", "/v1/stream-ids", names)).isNotEqualTo(ids);
+  }
+
+  @Test
+  void aLookupOfStreamIdsRefusesInvalidNamesAndOtherTenants() throws Exception {
+    createTenant("lookup");
+    createTenant("lookup-other");
+    Caller sender = new Caller(2, createToken("lookup", "send").get("secret").asText(), "");
+    for (String body : List.of("{}", "[1]", "[", "[][]", "[\"gps\"]", "[\"lookup/gps@x\"]")) {
+      assertProblem(sender.call("POST", "/v1/stream-ids", body), 400, "INVALID_ARGUMENT");
+    }
+    assertProblem(
+        sender.call("POST", "/v1/stream-ids", "[\"lookup-other/gps\"]"), 403, "PERMISSION_DENIED");
+  }
+
+  @Test
   void aMessageOutsideTheTokensRightsRefusesTheWholeRequest() throws Exception {
     Caller own = createTenant("scope");
     Caller other = createTenant("scope-other");
