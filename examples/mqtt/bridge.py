@@ -1,11 +1,14 @@
 """Copies reports from an MQTT broker into Pawl, each exactly once.
 
-A vehicle publishes JSON with a "counter" to fleet/TENANT/VEHICLE. The bridge acknowledges a
-report only after Pawl has it, so the broker delivers it again if the bridge dies. The counter
-is the message's sequence, by which Pawl recognizes the repeat.
+A vehicle publishes JSON with a "counter", and optionally a "boot_count", to fleet/TENANT/VEHICLE.
+The bridge acknowledges a report only after Pawl or the spool has it, so the broker delivers it
+again if the bridge dies. The two numbers are the message's sequence and its epoch, by which Pawl
+recognizes the repeat.
 
 The broker limits the unacknowledged reports of all tenants together. So those that Pawl refuses
-or delays are acknowledged once they are in the file SPOOL_PATH, from which other threads send them.
+or delays go to the spool, from which other threads send them. Each has the id of its stream, so
+that it cannot reach a later tenant of the same name. One that can never be sent stays in the spool
+as a rejected report.
 """
 
 import base64
@@ -19,81 +22,163 @@ import sys
 import threading
 import time
 import traceback
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import paho.mqtt.client as mqtt
 from pawl_http import TIMEOUT_SECONDS, lists_failed_messages, post_json
-from spool import Spool
+from spool import Spool, get_spool_path
 
 TOPIC = re.compile(r"fleet/([A-Za-z0-9][A-Za-z0-9._-]{0,63})/(.{1,256})")
+MARKER_TOPIC = "pawl-bridge/marker"
 MAX_PAYLOAD_BYTES = 4096
-# A message has up to 8.7 kB of JSON, and a request at most 8 MiB.
+# A message has up to 8.8 kB of JSON, and a request at most 8 MiB.
 MAX_BATCH_SIZE = 900
 SHARED_BATCH_TIMEOUT_SECONDS = 0.5
 SPOOL_THREAD_COUNT = 32
 PERMANENT_CODES = ("NOT_FOUND", "SEQUENCE_EXPIRED", "SOURCE_MISMATCH", "INVALID_ARGUMENT", "TOO_LARGE")
+NO_STREAM_ID = 0
 
 
-def convert_report(report):
-    """Returns the message for Pawl, or None if the report is invalid."""
-    topic = TOPIC.fullmatch(report.topic)
+def exit_process(reason):
+    """Unlike sys.exit, ends all threads."""
+    print(reason, file=sys.stderr, flush=True)
+    os._exit(1)
+
+
+def convert_report(topic, payload):
+    """Returns the message for Pawl, or raises ValueError with the reason."""
+    topic_parts = TOPIC.fullmatch(topic)
+    if not topic_parts:
+        raise ValueError("the topic has an invalid tenant or vehicle")
+    if len(payload) > MAX_PAYLOAD_BYTES:
+        raise ValueError(f"the payload has over {MAX_PAYLOAD_BYTES} bytes")
     try:
-        is_small = len(report.payload) <= MAX_PAYLOAD_BYTES
-        counter = json.loads(report.payload)["counter"] if is_small else None
+        fields = json.loads(payload)
+        counter, boot_count = fields["counter"], fields.get("boot_count", 0)
     except (ValueError, KeyError, TypeError, RecursionError):
-        counter = None
-    has_counter = type(counter) is int and 0 <= counter < 2**63
-    if not topic or not has_counter:
-        print(f"skipped an invalid report on {report.topic!r}", file=sys.stderr)
-        return None
+        raise ValueError('the payload is no JSON object with a "counter"') from None
+    if not all(type(number) is int and 0 <= number < 2**63 for number in (counter, boot_count)):
+        raise ValueError('"counter" and "boot_count" must be integers from 0 to 2^63 - 1')
     return {
-        "stream": f"{topic[1]}/gps",
-        "key": topic[2],
+        "stream": f"{topic_parts[1]}/gps",
+        "key": topic_parts[2],
+        "sequence_epoch": boot_count,
         "sequence": counter,
-        "payload_base64": base64.b64encode(report.payload).decode(),
+        "payload_base64": base64.b64encode(payload).decode(),
     }
 
 
-def send_messages(messages, timeout_seconds):
-    """Returns the indexes of the messages that must be sent again."""
+def reject_report(spool, topic, payload, reason):
+    print(f"rejected a report on {topic!r}: {reason}", file=sys.stderr)
+    spool.add_rejected_report(topic, payload, reason)
+
+
+def fetch_stream_ids(streams, timeout_seconds):
+    """Returns the id or NO_STREAM_ID by stream, which is empty if Pawl does not answer."""
     try:
-        answer = post_json("/v1/messages", messages, timeout_seconds) if messages else {}
+        answer = post_json("/v1/stream-ids", streams, timeout_seconds) if streams else {"ids": []}
     except (OSError, http.client.HTTPException) as error:
-        print(f"{len(messages)} messages must be sent again after {error}", file=sys.stderr)
-        return set(range(len(messages)))
+        print(f"the ids of {len(streams)} streams are unknown after {error}", file=sys.stderr)
+        return {}
+    if "ids" not in answer:
+        sys.exit(f"Pawl refused POST /v1/stream-ids, which needs release 0.3.0: {answer}")
+    return dict(zip(streams, answer["ids"]))
+
+
+def bind_messages(messages, spool, is_backlog):
+    """Gives each message the id of its stream, if that is known.
+
+    A backlog was published at any time since the last run, so it gets the ids of that run.
+    """
+    streams = {message["stream"] for message in messages}
+    ids = {stream: spool.find_stream_id(stream) for stream in streams}
+    lookups = [stream for stream in streams if not is_backlog or ids[stream] is None]
+    ids |= fetch_stream_ids(lookups, SHARED_BATCH_TIMEOUT_SECONDS)
+    with spool.connection:
+        for stream, stream_id in ids.items():
+            if stream_id not in (None, NO_STREAM_ID):
+                spool.save_stream_id(stream, stream_id)
+    return [{**message, "stream_id": ids[message["stream"]]} for message in messages]
+
+
+def format_message(message):
+    fields = dict(message)
+    fields["stream"] += f"@{fields.pop('stream_id')}"
+    return fields
+
+
+def send_messages(messages, timeout_seconds):
+    """Returns the error code of each message, which is None once Pawl has applied it."""
+    unsent_codes = {None: "UNAVAILABLE", NO_STREAM_ID: "NOT_FOUND"}
+    codes = [unsent_codes.get(message.get("stream_id")) for message in messages]
+    sent_indexes = [index for index, code in enumerate(codes) if code is None]
+    body = [format_message(messages[index]) for index in sent_indexes]
+    try:
+        answer = post_json("/v1/messages", body, timeout_seconds) if body else {}
+    except (OSError, http.client.HTTPException) as error:
+        print(f"{len(body)} messages must be sent again after {error}", file=sys.stderr)
+        return [code or "OUTCOME_UNKNOWN" for code in codes]
     if "code" in answer and not lists_failed_messages(answer):
         sys.exit(f"Pawl refused the request: {answer}")
-    retry_indexes = set(answer.get("unknown_indexes", []))
+    for index in answer.get("unknown_indexes", []):
+        codes[sent_indexes[index]] = "OUTCOME_UNKNOWN"
     for index, code in zip(answer.get("rejected_indexes", []), answer.get("rejected_codes", [])):
-        message = messages[index]
+        codes[sent_indexes[index]] = code
+    return codes
+
+
+def settle_messages(spool, messages, codes):
+    """Rejects the messages that can never apply, and returns the indexes of those to send again."""
+    retry_indexes = []
+    for index, (message, code) in enumerate(zip(messages, codes)):
         if code in PERMANENT_CODES:
-            print(f"skipped {message['stream']} {message['key']!r}: {code}", file=sys.stderr)
-        else:
-            retry_indexes.add(index)
-    for stream in {messages[index]["stream"] for index in retry_indexes}:
-        print(f"{stream} cannot take messages now: {answer['code']}", file=sys.stderr)
+            topic = f"fleet/{message['stream'].removesuffix('/gps')}/{message['key']}"
+            reject_report(spool, topic, base64.b64decode(message["payload_base64"]), code)
+        elif code:
+            retry_indexes.append(index)
+    for stream, code in {messages[index]["stream"]: codes[index] for index in retry_indexes}.items():
+        print(f"{stream} cannot take messages now: {code}", file=sys.stderr)
     return retry_indexes
 
 
-def deliver_messages(messages, spool):
-    """Returns once each message is applied, is refused permanently, or is in spool."""
+def deliver_reports(reports, spool, is_backlog):
+    """Returns once each report is applied, or is in spool."""
+    messages = []
+    with spool.connection:
+        for report in reports:
+            try:
+                messages.append(convert_report(report.topic, report.payload))
+            except ValueError as error:
+                reject_report(spool, report.topic, report.payload, str(error))
+    messages = bind_messages(messages, spool, is_backlog)
     streams = {message["stream"] for message in messages}
     spooled_streams = {stream for stream in streams if spool.read_rows(stream, 1)}
     direct = [message for message in messages if message["stream"] not in spooled_streams]
-    retry_indexes = send_messages(direct, SHARED_BATCH_TIMEOUT_SECONDS)
-    spool.append_messages(direct[index] for index in sorted(retry_indexes))
-    while full_streams := list(filter(spool.is_full, spooled_streams)):
-        print(f"waiting, because the spool of {full_streams} is full", file=sys.stderr)
-        time.sleep(1)
-    spool.append_messages(message for message in messages if message["stream"] in spooled_streams)
+    codes = send_messages(direct, SHARED_BATCH_TIMEOUT_SECONDS)
+    with spool.connection:
+        spool.append_messages([direct[index] for index in settle_messages(spool, direct, codes)])
+        spool.append_messages(message for message in messages if message["stream"] in spooled_streams)
 
 
 def send_spooled_messages(spool, stream):
-    """Sends one batch of stream, and returns whether any message has left spool."""
+    """Sends one batch of stream, and returns whether any message has left the queue."""
     rows = spool.read_rows(stream, MAX_BATCH_SIZE)
-    retry_indexes = send_messages([message for _, message in rows], TIMEOUT_SECONDS)
-    finished = [end for index, (end, _) in enumerate(rows) if index not in retry_indexes]
-    spool.delete_rows(stream, finished)
+    if any(message.get("stream_id") is None for _, message in rows):
+        stream_id = fetch_stream_ids([stream], TIMEOUT_SECONDS).get(stream)
+        if stream_id is None:
+            return False
+        with spool.connection:
+            spool.bind_messages(stream, stream_id)
+            if stream_id != NO_STREAM_ID and spool.find_stream_id(stream) is None:
+                spool.save_stream_id(stream, stream_id)
+        rows = spool.read_rows(stream, len(rows))
+    messages = [message for _, message in rows]
+    codes = send_messages(messages, TIMEOUT_SECONDS)
+    with spool.connection:
+        retry_indexes = set(settle_messages(spool, messages, codes))
+        finished = [end for index, (end, _) in enumerate(rows) if index not in retry_indexes]
+        spool.delete_rows(stream, finished)
     return bool(finished)
 
 
@@ -119,33 +204,58 @@ def drain_spool(path):
                     sends_by_stream[stream] = executor.submit(send_batch, stream)
             time.sleep(0.02)
     except BaseException:
-        traceback.print_exc()
-        os._exit(1)
+        exit_process(traceback.format_exc())
 
 
-def run_bridge():
-    spool_path = os.environ.get("SPOOL_PATH", f"pawl-bridge-{os.environ['MQTT_PORT']}.sqlite3")
-    spool = Spool(spool_path)
-    threading.Thread(target=drain_spool, args=(spool_path,), daemon=True).start()
-    # The broker's limit on unacknowledged messages bounds this queue.
-    reports = queue.SimpleQueue()
+def connect_broker(reports, marker):
+    """Returns a client that puts the broker's backlog into reports, then marker, then new reports."""
+
+    def on_connect(client, _data, flags, reason_code, _properties):
+        if reason_code.is_failure:
+            exit_process(f"the broker refused the connection: {reason_code}")
+        if not flags.session_present:
+            print("the broker has no session, and so no earlier reports", file=sys.stderr)
+        client.subscribe([("fleet/+/+", 1), (MARKER_TOPIC, 1)])
+
+    def on_subscribe(client, _data, _packet_id, grants, _properties):
+        if any(grant.value != 1 for grant in grants):
+            names = [str(grant) for grant in grants]
+            exit_process(f"fleet/+/+ and {MARKER_TOPIC} need QoS 1, but the broker answered {names}")
+        client.publish(MARKER_TOPIC, marker, qos=1)
+        print("subscribed", flush=True)
+
     client = mqtt.Client(
         mqtt.CallbackAPIVersion.VERSION2, "pawl-bridge", clean_session=False, manual_ack=True
     )
-    client.on_connect = lambda *_: client.subscribe("fleet/+/+", qos=1)
-    client.on_subscribe = lambda *_: print("subscribed", flush=True)
+    client.on_connect = on_connect
+    client.on_subscribe = on_subscribe
     client.on_message = lambda _client, _data, report: reports.put(report)
     # Packet ids belong to one connection, so a queued report must not outlive it.
-    client.on_disconnect = lambda *_: os._exit(1)
+    client.on_disconnect = lambda *_: exit_process("the connection to the broker has ended")
     client.connect(os.environ.get("MQTT_HOST", "127.0.0.1"), int(os.environ["MQTT_PORT"]))
     client.loop_start()
+    return client
+
+
+def copy_reports(client, reports, marker, spool):
+    is_backlog = True
     while True:
         batch = [reports.get()]
-        while len(batch) < MAX_BATCH_SIZE and not reports.empty():
+        while len(batch) < MAX_BATCH_SIZE and batch[-1].payload != marker and not reports.empty():
             batch.append(reports.get())
-        deliver_messages(list(filter(None, map(convert_report, batch))), spool)
+        deliver_reports([item for item in batch if item.topic != MARKER_TOPIC], spool, is_backlog)
+        is_backlog = is_backlog and batch[-1].payload != marker
         for report in batch:
             client.ack(report.mid, report.qos)
+
+
+def run_bridge():
+    spool = Spool(get_spool_path())
+    threading.Thread(target=drain_spool, args=(get_spool_path(),), daemon=True).start()
+    # The broker's limit on unacknowledged messages bounds this queue.
+    reports = queue.SimpleQueue()
+    marker = uuid.uuid4().hex.encode()
+    copy_reports(connect_broker(reports, marker), reports, marker, spool)
 
 
 if __name__ == "__main__":
