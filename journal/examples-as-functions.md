@@ -3,7 +3,7 @@
 ## The problem
 
 Seven known wrong answers were in the examples: fatigue-edge, backlog-distance, kafka4/02, clients8/03, clients10/01, user/12 and missed-thefts. Each module guessed, when a report arrived, whether it was live,
-a backlog, a repeat or from a wrong clock. Ten commits had changed those rules, and the README listed eleven cases in which they were wrong. Nothing said what the right answer was, so
+a backlog, a repeat or from a wrong clock. Over ten commits had changed those rules, and the README listed eleven limits of the detectors alone. Nothing said what the right answer was, so
 the tests compared each module with a copy of its own algorithm.
 
 ## The design

@@ -160,7 +160,8 @@ class DetectorExamplesTest {
         Trip trip = glitch.addTo(new Trip(50).addIncident(detector, 31, 10), first);
         assertThat(getAlerts(detector, trip))
             .as("%s at %d", detector, first)
-            .filteredOn(alert -> !getAlertName(alert).matches("clock_fault|rejected|driving_unmeasured"))
+            .filteredOn(
+                alert -> !getAlertName(alert).matches("clock_fault|rejected|driving_unmeasured"))
             .singleElement()
             .asString()
             .contains(":" + Trip.getTimeSeconds(30 + detector.getIncidentReportCount()) + ",");

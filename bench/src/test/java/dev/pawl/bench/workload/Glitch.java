@@ -19,7 +19,8 @@ enum Glitch {
   FAR_PAST_RUN((trip, first) -> trip.shiftTime(first, 10, -20 * Glitch.YEAR_SECONDS)),
   FUTURE_THEN_PAST(
       (trip, first) ->
-          trip.shiftTime(first, 1, Glitch.YEAR_SECONDS).shiftTime(first + 1, 1, -Glitch.YEAR_SECONDS)),
+          trip.shiftTime(first, 1, Glitch.YEAR_SECONDS)
+              .shiftTime(first + 1, 1, -Glitch.YEAR_SECONDS)),
   REPEATED((trip, first) -> trip.repeat(first, 10)),
   SWAPPED((trip, first) -> trip.reverse(first, 2)),
   NEWEST_FIRST((trip, first) -> trip.reverse(first, 10)),

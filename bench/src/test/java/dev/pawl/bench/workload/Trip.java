@@ -77,7 +77,8 @@ final class Trip {
     int offset = TelemetryReport.ODOMETER_OFFSET;
     int end = first + count;
     int parkedMeters = getInt(reports.get(first), offset);
-    int skippedMeters = getInt(reports.get(Math.min(end, reports.size() - 1)), offset) - parkedMeters;
+    int skippedMeters =
+        getInt(reports.get(Math.min(end, reports.size() - 1)), offset) - parkedMeters;
     mapInt(first, count, offset, _ -> parkedMeters);
     mapInt(end, reports.size() - end, offset, meters -> meters - skippedMeters);
     return setShort(first, count, TelemetryReport.SPEED_OFFSET, 0);

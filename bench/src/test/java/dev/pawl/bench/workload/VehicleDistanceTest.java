@@ -26,7 +26,7 @@ class VehicleDistanceTest {
   private static final long START_MILLIS = 1_709_250_000_000L;
 
   /** The coordinates are in units of 10 microdegrees. */
-  private record Row(long timeMillis, long latitude, long longitude) {}
+  private record Row(long timeMillis, int latitude, int longitude) {}
 
   private static List<String> run(List<String> payloads) throws Exception {
     var instance = new SandboxInstance(Examples.readBinary("vehicle_distance"));
@@ -251,8 +251,7 @@ class VehicleDistanceTest {
       payloads.add(
           "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":%s}"
               .formatted(
-                  1_709_250_000
-                      + 20 * index,
+                  1_709_250_000 + 20 * index,
                   Math.sin(index * 0.1) / 100,
                   8 + Math.cos(index * 0.1) / 100));
     }

@@ -132,7 +132,8 @@ final class SendEndpoint {
     for (InputRow row : rows) {
       Target target =
           targetsByPath.computeIfAbsent(
-              requireNonNull(row.stream()), path -> findTarget(client, path, "message at index " + targets.size()));
+              requireNonNull(row.stream()),
+              path -> findTarget(client, path, "message at index " + targets.size()));
       targets.add(target);
       if (target.refusal() == null) {
         messages.add(createMessage(target.streamId(), row));
