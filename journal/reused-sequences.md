@@ -78,3 +78,6 @@ At that commit, an unrelated error in the check of rebuilds failed about a third
 
 On processes, a cluster of 0.2.0 was upgraded in part, taken back and upgraded, with both releases' commands sending sequences and named sources at each stage. Epochs were refused until cluster version 4, and applied once across two kills after it.
 Of 83 variants of a CSV and a JSON file with epochs, none was misread.
+
+A model-run test restored a source into 2, 3, 2 and 3 partitions, and a third of its messages applied twice. The two filters of the count 2 have one id, and the restore kept the higher, whose gap uncovered what the other had covered.
+Before gaps, the higher always covered both. A restore now merges them (`SavedMarkTest`).

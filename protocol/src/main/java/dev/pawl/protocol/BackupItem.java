@@ -48,6 +48,17 @@ public sealed interface BackupItem {
     public SavedMark(int streamId, long sourceId, long sequence, int checksum, boolean isFilter) {
       this(streamId, sourceId, sequence, checksum, isFilter, List.of());
     }
+
+    /** Returns a mark that covers every sequence that this or {@code other} covers. */
+    public SavedMark merge(SavedMark other) {
+      if (other.sequence > sequence) {
+        return other.merge(this);
+      }
+      List<SequenceGap> otherGaps = new ArrayList<>(other.gaps);
+      otherGaps.add(new SequenceGap(other.sequence, Long.MAX_VALUE));
+      return new SavedMark(
+          streamId, sourceId, sequence, checksum, isFilter, SequenceGap.intersect(gaps, otherGaps));
+    }
   }
 
   /** The last message that was applied from an outbox. It is never restored. */

@@ -195,20 +195,43 @@ final class RestoreRequests {
     }
     ActiveStream stream = directory.get(anyItem.streamId());
     switch (anyItem) {
-      case SavedMark item -> appendMark(stream, item);
+      case SavedMark item -> mergeMark(stream, item);
       case SavedInstance item -> appendInstance(stream, item);
       case SavedSequences item when Instances.exists(getLoadedRow(findSequenceRow(item))) -> {}
       default -> log.appendRestoredItem(stream, anyItem);
     }
   }
 
-  /** Several partitions of a backup may have copies of one filter. */
-  private void appendMark(ActiveStream stream, SavedMark item) {
+  /**
+   * Several partitions of a backup may have copies of one filter, and a partition count that a
+   * stream has had twice gives two filters the same id. The result covers what any of them does.
+   */
+  private void mergeMark(ActiveStream stream, SavedMark item) {
     SourceMarks marks = leader.state().getMarks();
     int slot = marks.find(stream.id(), item.sourceId());
-    if (slot != SourceMarks.NO_SLOT && marks.getSequence(slot) >= item.sequence()) {
+    if (slot == SourceMarks.NO_SLOT) {
+      appendMark(stream, item);
       return;
     }
+    SavedMark existing =
+        new SavedMark(
+            stream.id(),
+            item.sourceId(),
+            marks.getSequence(slot),
+            marks.getChecksum(slot),
+            item.isFilter(),
+            leader.state().getSourceGaps().listGaps(stream.id(), item.sourceId()));
+    SavedMark merged = existing.merge(item);
+    if (!merged.equals(existing)) {
+      leader
+          .log()
+          .appendToOpenEntry(
+              RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), item.sourceId(), 0);
+      appendMark(stream, merged);
+    }
+  }
+
+  private void appendMark(ActiveStream stream, SavedMark item) {
     for (SequenceGap gap : item.gaps()) {
       leader.log().appendMark(stream, item.sourceId(), gap.previousSequence(), 0);
       leader.log().appendSourceGap(stream, item.sourceId(), gap.nextSequence());
