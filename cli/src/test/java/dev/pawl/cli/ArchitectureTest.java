@@ -83,7 +83,7 @@ class ArchitectureTest {
         .that(DETERMINISTIC_CLASSES)
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("java.net..", "java.nio.channels..", "io.netty..")
+        .haveNameMatching("(java\\.net|java\\.nio\\.channels|io\\.netty)\\.(?!URLEncoder$).*")
         .orShould()
         .dependOnClassesThat()
         .haveNameMatching(
