@@ -15,6 +15,7 @@ import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ public final class InstanceStateReader {
               ErrorCode.INVALID_ARGUMENT, "module_version must be a positive integer");
         }
         moduleVersion = parser.getIntValue();
-      } else if (name.strip().equalsIgnoreCase("etag")
+      } else if (name.toLowerCase(Locale.ROOT).contains("etag")
           && value != JsonToken.VALUE_NULL
           && !overwrites) {
         if (!name.equals("etag")) {
