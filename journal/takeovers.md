@@ -55,3 +55,5 @@ Each of these planted bugs fails `TakeoverTest` or `DemotionTest`:
 - A joint membership is proposed without a fresh quorum.
 
 After its other faults, the simulator lets one node die beside passing faults of one or two others. `MAJORITY_COMMITS` requires each group to commit within 5 s, except in the listed cases.
+With takeovers disabled, independent faults violated it in none of 120 seeds. Half of the probes now time the death after a demotion, and seed 23 of the first 60 then did. With the later demotion disabled, 6 of 120 seeds did, first 56, 79 and 85, before that change.
+The planted bugs above need the scripted tests: 150 random seeds of the replication simulation caught neither the missing read nor the ignored term, nor a marker that suffices alone.

@@ -61,12 +61,10 @@ final class AvailabilityProbe {
     Collections.shuffle(members, environment.getRandom());
     Machine dead = members.getFirst();
     AvailabilityRules rules = new AvailabilityRules(environment, cluster, dead.getId());
-    scheduleStep(drawMillis(), dead::crash);
-    List<Outage> outages = new ArrayList<>(List.of(Outage.values()));
-    for (Machine machine : members.subList(1, environment.getRandom().nextInt(2, 4))) {
-      Outage outage = environment.drawElement(outages);
-      outages.remove(Outage.EMPTY_DISK);
-      scheduleStep(drawMillis(), () -> startOutage(machine, outage, rules));
+    if (environment.drawBoolean(0.5)) {
+      scheduleIndependentFaults(members, rules);
+    } else {
+      scheduleDeathAfterDemotion(members, rules);
     }
     environment.runUntil(() -> pendingCount == 0, Integer.MAX_VALUE);
 
@@ -86,7 +84,26 @@ final class AvailabilityProbe {
     waitUntilSettled();
   }
 
-  private void startOutage(Machine machine, Outage outage, AvailabilityRules rules) {
+  private void scheduleIndependentFaults(List<Machine> members, AvailabilityRules rules) {
+    scheduleStep(drawMillis(), members.getFirst()::crash);
+    List<Outage> outages = new ArrayList<>(List.of(Outage.values()));
+    for (Machine machine : members.subList(1, environment.getRandom().nextInt(2, 4))) {
+      Outage outage = environment.drawElement(outages);
+      outages.remove(Outage.EMPTY_DISK);
+      scheduleStep(drawMillis(), () -> startOutage(machine, outage, drawMillis(), rules));
+    }
+  }
+
+  /** Independent faults rarely need a takeover. */
+  private void scheduleDeathAfterDemotion(List<Machine> members, AvailabilityRules rules) {
+    long deathMillis = 3 * timeoutMillis + drawMillis();
+    Outage outage = environment.drawElement(List.of(Outage.PAUSE, Outage.ISOLATION));
+    startOutage(members.get(1), outage, deathMillis + drawMillis(), rules);
+    scheduleStep(deathMillis, members.getFirst()::crash);
+  }
+
+  private void startOutage(
+      Machine machine, Outage outage, long durationMillis, AvailabilityRules rules) {
     environment.addTrace("probe availability: " + outage + " of " + machine);
     NodeProcess process = Objects.requireNonNull(machine.findProcess());
     switch (outage) {
@@ -99,17 +116,17 @@ final class AvailabilityProbe {
       case PLANNED_STOP -> {
         rules.onPlannedStop();
         var _ = process.getNode().prepareStop();
-        scheduleStep(drawMillis(), () -> restart(machine, false, rules));
+        scheduleStep(durationMillis, () -> restart(machine, false, rules));
       }
       case PAUSE -> {
         process.pause(false);
-        scheduleStep(drawMillis(), process::resume);
+        scheduleStep(durationMillis, process::resume);
       }
       case ISOLATION -> {
         List<Route> routes =
             cluster.getNetwork().getRoutes(List.of(machine), cluster.getMachines(), true);
         routes.forEach(cluster.getNetwork()::block);
-        scheduleStep(drawMillis(), () -> routes.forEach(cluster.getNetwork()::unblock));
+        scheduleStep(durationMillis, () -> routes.forEach(cluster.getNetwork()::unblock));
       }
     }
   }
