@@ -18,6 +18,7 @@ final class BackupScan {
   private final Map<Outbox, Long> appliedSequences = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> tenantIdsByStreamId = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> highestVersionsByModuleId = new ConcurrentHashMap<>();
+  private final Set<Integer> timerStreamIds = ConcurrentHashMap.newKeySet();
 
   BackupScan(BackupContext context, Manifest manifest) {
     Repository repository = context.repository();
@@ -60,6 +61,9 @@ final class BackupScan {
         }
       }
       case SavedInstance item -> {
+        if (item.timers().length > 0) {
+          timerStreamIds.add(item.streamId());
+        }
         int version = Math.max(item.version(), item.attemptedVersion());
         if (version > getHighestVersion(item.moduleId())) {
           highestVersionsByModuleId.merge(item.moduleId(), version, Math::max);
@@ -67,6 +71,10 @@ final class BackupScan {
       }
       default -> {}
     }
+  }
+
+  boolean hasTimers(int streamId) {
+    return timerStreamIds.contains(streamId);
   }
 
   /** Returns the highest version number that an instance of {@code moduleId} names, or 0. */

@@ -4,6 +4,7 @@ import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import java.util.List;
@@ -54,6 +55,8 @@ final class BackupWriter {
     CatalogBackup earlierCatalog = cluster.callCatalog(new ExportCatalog());
     copyBinaries(earlierCatalog);
     long createdAtMillis = cluster.getEpochMillis();
+    // Each of its erasures precedes the cut, and each later one ends after createdAtMillis.
+    Ledger ledger = cluster.readLedger(earlierCatalog);
     try (ClusterCut cut = ClusterCut.take(cluster, cutId)) {
       CatalogBackup catalog =
           CutCatalog.joinCatalogs(
@@ -74,7 +77,8 @@ final class BackupWriter {
               progress.getDoneBytes(),
               upload.getCopiedBytes(),
               cut.getUnusedEpoch(),
-              cut.getRecordedMillis()));
+              cut.getRecordedMillis(),
+              ledger));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.pawl.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
@@ -197,23 +198,23 @@ public final class Backups {
    * @param tenant the only tenant to restore, or null for all
    */
   public int restoreBackup(ClusterAccess cluster, String id, @Nullable String tenant) {
-    return restoreBackup(cluster, id, tenant, /* resetsTime= */ false);
+    return runRestore(cluster, id, RestoreOptions.of(tenant)).tenantCount();
   }
 
-  /** With {@code resetsTime}, callbacks get the cluster's time even if the backup's is later. */
-  public int restoreBackup(
-      ClusterAccess cluster, String id, @Nullable String tenant, boolean resetsTime) {
+  /** Like {@link #restoreBackup}, with every option. */
+  public RestoreResult runRestore(ClusterAccess cluster, String id, RestoreOptions options) {
     CatalogBackup target = cluster.callCatalog(new ExportCatalog());
     long clusterKey = target.partitioner().hashKey0();
     String scope =
-        Sha256.computeHex((clusterKey + "/" + requireNonNullElse(tenant, "")).getBytes(UTF_8));
+        Sha256.computeHex(
+            (clusterKey + "/" + requireNonNullElse(options.tenant(), "")).getBytes(UTF_8));
     String leaseName = leases.acquireLease(id, scope, cluster.getEpochMillis());
     try {
       Manifest manifest = repository.readManifest(id);
-      long minTimeMillis = resetsTime ? 0 : awaitMinTimeMillis(manifest, target, cluster);
-      int tenantCount = restoreTenants(cluster, id, manifest, tenant, minTimeMillis);
+      long minTimeMillis = options.resetsTime() ? 0 : awaitMinTimeMillis(manifest, target, cluster);
+      RestoreResult result = restoreTenants(cluster, id, manifest, options, minTimeMillis);
       leases.releaseLeases(scope);
-      return tenantCount;
+      return result;
     } catch (RuntimeException e) {
       if (!(e instanceof PawlException failure && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN)) {
         leases.releaseLease(leaseName);
@@ -250,12 +251,13 @@ public final class Backups {
     return manifest.recordedMillis();
   }
 
-  private int restoreTenants(
+  private RestoreResult restoreTenants(
       ClusterAccess cluster,
       String id,
       Manifest manifest,
-      @Nullable String tenant,
+      RestoreOptions options,
       long minTimeMillis) {
+    String tenant = options.tenant();
     List<SavedTenant> tenants =
         manifest.catalog().tenants().stream()
             .filter(saved -> tenant == null || saved.name().equals(tenant))
@@ -267,19 +269,21 @@ public final class Backups {
     }
     BackupScan scan = new BackupScan(context, manifest);
     CatalogRestore catalog = new CatalogRestore(cluster, context, manifest, tenants);
-    catalog.prepareCluster(/* isWholeBackup= */ tenant == null);
+    RestoreLedger ledger = new RestoreLedger(manifest, tenants);
+    addLaterLedgers(id, ledger);
+    TokenRestore tokens = catalog.prepareCluster(options, ledger, scan);
     List<StreamOrigin> origins = catalog.createTenants(scan);
     Runnable stopRenewals = catalog.startRenewals();
     try {
-      ItemTranslator translator = catalog.createObjects(scan, origins);
+      ItemTranslator translator = catalog.createObjects(scan, origins, tokens);
       cluster.callPartitions(new SkipCounters(manifest.unusedEpoch(), minTimeMillis));
       context.progress().startPhase("restoring", manifest.sizeBytes());
       context
           .workers()
           .runAll(
               manifest.listPartitions(),
-              partition -> restorePartition(cluster, manifest, partition, translator));
-      catalog.releaseTenants();
+              partition -> restorePartition(cluster, manifest, partition, ledger, translator));
+      catalog.releaseTenants(tokens);
     } catch (PawlException | UncheckedIOException | DamagedBackupException e) {
       if (catalog.isRefused() && e instanceof PawlException refusal) {
         throw refusal;
@@ -290,20 +294,42 @@ public final class Backups {
     } finally {
       stopRenewals.run();
     }
-    return tenants.size();
+    boolean isComplete = ledger.hasAllErasures() && !tokens.hasTokenInDoubt();
+    return new RestoreResult(
+        tenants.size(),
+        tokens.listSuspendedTokens().size(),
+        isComplete ? null : ledger.getEndMillis());
+  }
+
+  private void addLaterLedgers(String id, RestoreLedger ledger) {
+    for (String laterId : listIds().stream().filter(it -> it.compareTo(id) > 0).toList()) {
+      try {
+        Manifest later = repository.readManifest(laterId);
+        ledger.addCopy(later.catalog(), later.ledger());
+      } catch (DamagedBackupException | PawlException _) {
+        // It is damaged or of a later release. The next copy shows whether that leaves a gap.
+      }
+    }
   }
 
   private void restorePartition(
-      ClusterAccess cluster, Manifest manifest, int sourcePartition, ItemTranslator translator) {
+      ClusterAccess cluster,
+      Manifest manifest,
+      int sourcePartition,
+      RestoreLedger ledger,
+      ItemTranslator translator) {
     ItemSender sender = new ItemSender(cluster);
     repository.readItems(
         manifest,
         sourcePartition,
         (item, sizeBytes) -> {
-          translator.translateItem(
-              sourcePartition,
-              item,
-              (translated, partition) -> sender.addItem(partition, translated, sizeBytes));
+          BackupItem kept = ledger.applyErasures(item);
+          if (kept != null) {
+            translator.translateItem(
+                sourcePartition,
+                kept,
+                (translated, partition) -> sender.addItem(partition, translated, sizeBytes));
+          }
           context.progress().addBytes(sizeBytes);
         });
     sender.flush();

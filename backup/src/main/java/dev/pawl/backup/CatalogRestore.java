@@ -30,18 +30,16 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the tenants of a backup, with their tokens, streams and modules, and releases them. */
 final class CatalogRestore {
@@ -88,8 +86,11 @@ final class CatalogRestore {
     tenantNames = tenants.stream().map(SavedTenant::name).collect(Collectors.toSet());
   }
 
-  /** Decides which settings to restore, and discards an unfinished restore. */
-  void prepareCluster(boolean isWholeBackup) {
+  /**
+   * Decides which settings and tokens to restore, and discards an unfinished restore. It completes
+   * {@code ledger}, to which the cluster can add nothing once it lacks the tenants.
+   */
+  TokenRestore prepareCluster(RestoreOptions options, RestoreLedger ledger, BackupScan scan) {
     CatalogBackup current = cluster.callCatalog(new ExportCatalog());
     // An older node would accept such a module, and then exit at every start.
     int requiredVersion =
@@ -121,7 +122,7 @@ final class CatalogRestore {
     mayLackRevocations =
         current.isOfSameCluster(catalog)
             && catalog.clusterVersion() < ClusterFeature.REMEMBERED_REVOCATIONS.getVersion();
-    includesSettings = isWholeBackup && current.tenants().isEmpty();
+    includesSettings = options.tenant() == null && current.tenants().isEmpty();
     int bindingsVersion = ClusterFeature.CONNECTOR_BINDINGS.getVersion();
     if (current.clusterVersion() < bindingsVersion && !listBindings(listStreams()).isEmpty()) {
       throw new PawlException(
@@ -133,10 +134,24 @@ final class CatalogRestore {
         !includesSettings
             && !catalog.clusterSubscriptions().isEmpty()
             && current.clusterSubscriptions().isEmpty();
+    ledger.addCurrentCopy(current, cluster.readLedger(current));
+    TokenRestore tokens = new TokenRestore(listTokens(), current, ledger, options);
+    if (ledger.isErasureInDoubt() && !options.acceptsIncompleteLedger()) {
+      throw new PawlException(
+          ErrorCode.CONFIRMATION_REQUIRED,
+          "the tenants have erased keys, and any that they erased after %s, where the ledger ends, would return; restore with --accept-incomplete-ledger, and then repeat those erasures. Tokens are then suspended until 'pawl token resume', unless you add --resume-tokens"
+              .formatted(Instant.ofEpochMilli(ledger.getEndMillis())));
+    }
+    tokens.requireSafeSuspension(
+        listStreams().stream()
+            .filter(stream -> scan.hasTimers(stream.id()))
+            .map(StreamDefinition::tenant)
+            .collect(Collectors.toSet()));
     // A cluster that would ignore the settings refuses this request.
     canDiscard =
         includesSettings || current.clusterVersion() >= ClusterFeature.ATOMIC_RESTORE.getVersion();
     discardRestore();
+    return tokens;
   }
 
   /** Clusters number their outputs alike, so a consumer could take one's for another's repeat. */
@@ -174,17 +189,21 @@ final class CatalogRestore {
         .toList();
   }
 
-  private List<SavedToken> listTokens(Predicate<@Nullable String> isOfTenant) {
+  private List<SavedToken> listTokens() {
     return catalog.tokens().stream()
-        .filter(saved -> isOfTenant.test(saved.token().tenant()))
+        .filter(
+            saved ->
+                saved.token().tenant() == null
+                    ? includesSettings
+                    : tenantNames.contains(saved.token().tenant()))
         .toList();
   }
 
   /** Creates the tenants' objects, and returns the translator of their items. */
-  ItemTranslator createObjects(BackupScan scan, List<StreamOrigin> origins) {
+  ItemTranslator createObjects(BackupScan scan, List<StreamOrigin> origins, TokenRestore tokens) {
     context.progress().startPhase("restoring modules", 0);
     splitList(
-            listTokens(name -> name != null && tenantNames.contains(name)),
+            tokens.listTokens(/* isClusterWide= */ false),
             token -> RecordCodec.encode(SavedToken.class, token).length)
         .forEach(part -> restoreObjects(List.of(), List.of(), part));
     List<StreamDefinition> streams = listStreams();
@@ -206,11 +225,12 @@ final class CatalogRestore {
     return isRefused;
   }
 
-  void releaseTenants() {
-    // The cluster of the backup still has each cluster-wide token that it has not revoked.
-    List<SavedToken> tokens = mayLackRevocations ? List.of() : listTokens(Objects::isNull);
+  void releaseTenants(TokenRestore tokens) {
     ClusterSettings settings =
-        new ClusterSettings(catalog.defaultQuotas(), catalog.clusterSubscriptions(), tokens);
+        new ClusterSettings(
+            catalog.defaultQuotas(),
+            catalog.clusterSubscriptions(),
+            tokens.listTokens(/* isClusterWide= */ true));
     cluster.callCatalog(new FinishRestore(firstTenantId, includesSettings ? settings : null));
   }
 

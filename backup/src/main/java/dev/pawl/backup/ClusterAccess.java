@@ -1,14 +1,23 @@
 package dev.pawl.backup;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.LedgerPage;
+import dev.pawl.protocol.CatalogRequest.ReadLedger;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls and the time that backups need, so that the simulator can run them too. */
 public interface ClusterAccess {
@@ -40,6 +49,25 @@ public interface ClusterAccess {
 
   default <R extends Record> R callCatalog(CatalogRequest<R> request) {
     return await(call(Frames.CATALOG_GROUP, request));
+  }
+
+  /** Reads every page of the ledger, or returns null if {@code catalog}'s cluster has none. */
+  default @Nullable Ledger readLedger(CatalogBackup catalog) {
+    if (catalog.clusterVersion() < ClusterFeature.RESTORE_LEDGER.getVersion()) {
+      return null;
+    }
+    LedgerPage page = callCatalog(new ReadLedger(""));
+    Ledger first = page.part();
+    List<Ledger.Entry> entries = new ArrayList<>(first.entries());
+    while (!page.nextPageToken().isEmpty()) {
+      page = callCatalog(new ReadLedger(page.nextPageToken()));
+      entries.addAll(page.part().entries());
+    }
+    if (page.part().lossIdFloor() != first.lossIdFloor()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "the catalog accepted a loss while its ledger was read");
+    }
+    return new Ledger(first.catalogVersion(), first.lossIdFloor(), first.timeMillis(), entries);
   }
 
   /** Sends a request to every partition at once. Index 0 of the result is from partition 1. */

@@ -85,7 +85,7 @@ final class ItemTranslator {
       }
       case SavedSequences item ->
           sink.accept(
-              new SavedSequences(streamId, item.digest(), item.ranges()),
+              new SavedSequences(streamId, item.digest(), item.ranges(), item.isErased()),
               partitioner.getPartition(item.getKeyHash()));
       case SavedBody item ->
           sink.accept(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Sha256;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root of one backup, which is written last.
@@ -23,6 +25,7 @@ import java.util.stream.IntStream;
  * @param copiedBytes what this backup has added to its target, besides this manifest
  * @param unusedEpoch a history epoch above the generations and output ids of every partition
  * @param recordedMillis the latest time that a callback may have seen
+ * @param ledger as of before the cut; null before cluster version 4, and from earlier releases
  */
 record Manifest(
     long createdAtMillis,
@@ -32,7 +35,8 @@ record Manifest(
     long sizeBytes,
     long copiedBytes,
     long unusedEpoch,
-    long recordedMillis) {
+    long recordedMillis,
+    @Nullable Ledger ledger) {
   private static final byte[] MAGIC = "PAWLBACK".getBytes(UTF_8);
 
   /**

@@ -5,6 +5,8 @@ import dev.pawl.backup.Backups.Summary;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.DamagedBackupException;
 import dev.pawl.backup.ObjectStore;
+import dev.pawl.backup.RestoreOptions;
+import dev.pawl.backup.RestoreResult;
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.local.ClusterOptions;
 import dev.pawl.server.rendering.Row;
@@ -115,19 +117,56 @@ final class BackupCommand {
             "Lets the instances' time go back, if the backup's is ahead. Their timers keep their deadlines.")
     private boolean resetsTime;
 
+    @Option(
+        names = "--resume-tokens",
+        description = "Suspends no token, even if the ledger may lack its revocation.")
+    private boolean resumesTokens;
+
+    @Option(
+        names = "--accept-incomplete-ledger",
+        description =
+            "Restores even if erased keys may return, or timers may fire while their senders' tokens are suspended.")
+    private boolean acceptsIncompleteLedger;
+
     @Override
     void run(PawlClient client, Printer printer) {
       try (ObjectStore store = ObjectStore.open(target.location)) {
         Backups backups = new Backups(store);
         String id = backups.resolveId(backup.id);
-        int tenantCount;
+        RestoreResult result;
         try (Progress _ = Progress.start(getErr(), backups::describeProgress)) {
-          tenantCount = backups.restoreBackup(ClusterAccess.of(client), id, tenant, resetsTime);
+          result =
+              backups.runRestore(
+                  ClusterAccess.of(client),
+                  id,
+                  new RestoreOptions(tenant, resetsTime, resumesTokens, acceptsIncompleteLedger));
         }
+        int tenantCount = result.tenantCount();
         printer.printOutcome(
             "Restored %s from backup %s."
                 .formatted(tenantCount == 1 ? "1 tenant" : tenantCount + " tenants", id),
-            new Row().add("id", id).add("tenant_count", tenantCount));
+            new Row()
+                .add("id", id)
+                .add("tenant_count", tenantCount)
+                .add("suspended_token_count", result.suspendedTokenCount())
+                .addTime("ledger_end", result.ledgerEndMillis()));
+        printRemainingSteps(result);
+      }
+    }
+
+    private void printRemainingSteps(RestoreResult result) {
+      Long endMillis = result.ledgerEndMillis();
+      if (endMillis != null) {
+        getErr()
+            .printf(
+                "The ledger ends at %s. Repeat any later erasures and revocations.%n",
+                Instant.ofEpochMilli(endMillis));
+      }
+      if (result.suspendedTokenCount() > 0) {
+        getErr()
+            .printf(
+                "Suspended tokens: %d. Resume them with 'pawl token resume %s'.%n",
+                result.suspendedTokenCount(), tenant == null ? "--all" : "--tenant " + tenant);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.pawl.cli;
 
+import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.Principal;
@@ -7,6 +8,7 @@ import dev.pawl.server.DurationConverter;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,7 +20,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       TokenCommand.Create.class,
       TokenCommand.ListAll.class,
-      TokenCommand.Revoke.class
+      TokenCommand.Revoke.class,
+      TokenCommand.Resume.class
     })
 @SuppressWarnings("NullAway.Init")
 final class TokenCommand {
@@ -71,6 +74,34 @@ final class TokenCommand {
           .getAdmin()
           .listTokens(tenant)
           .forEach(token -> printer.printRow(Rows.describeToken(token)));
+    }
+  }
+
+  @Command(name = "resume", description = "Resumes tokens that a restore has suspended.")
+  static final class Resume extends ClientCommand {
+    @Parameters(paramLabel = "ID", arity = "0..1", description = "The id that 'token list' shows.")
+    private @Nullable String id;
+
+    @Option(names = "--tenant", paramLabel = "NAME", description = "Resumes this tenant's instead.")
+    private @Nullable String tenant;
+
+    @Option(names = "--all", description = "Resumes every token instead, cluster-wide ones too.")
+    private boolean resumesAll;
+
+    @Override
+    void validateArguments() {
+      if (Stream.of(id != null, tenant != null, resumesAll).filter(isSet -> isSet).count() != 1) {
+        throw createUsageError("Specify one of ID, --tenant and --all");
+      }
+    }
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      Admin admin = client.getAdmin();
+      int count = id == null ? admin.resumeTokens(tenant) : admin.resumeToken(id) ? 1 : 0;
+      printer.printOutcome(
+          "Resumed %s.".formatted(count == 1 ? "1 token" : count + " tokens"),
+          new Row().add("resumed_count", count));
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -50,6 +49,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
       assertThat(runOn(second, "source", "list", stream, "--json").parseColumn("highest_sequence"))
           .isNotEmpty()
           .isEqualTo(highestSequences);
+      runOn(second, "token", "resume", "--all").assertSuccess();
       runOn(second, "instance", "get", module, "bus-1", "--token", token).assertSuccess();
       assertThat(runOn(second, createSequencedSend()).parseColumn("applied_count"))
           .containsExactly("0");
@@ -226,7 +226,6 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "operator2/09", message = "keys after the restore")
   void restoreIntoTheSameClusterOmitsAnErasedKey() throws IOException {
     sendCsv(0, 2).assertSuccess();
 

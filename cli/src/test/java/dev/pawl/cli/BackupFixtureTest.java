@@ -38,6 +38,8 @@ class BackupFixtureTest extends ClientCommandsTestBase {
 
     assertThat(run("tenant", "quota", "fixture", "--json").parseColumn("timer_count"))
         .containsExactly("123456");
+    run("instance", "list", module, "--token", token).assertFailure("suspended");
+    run("token", "resume", "--tenant", "fixture").assertSuccess();
     assertThat(run("instance", "list", module, "--token", token, "--json").parseRows()).hasSize(38);
     assertThat(getState("trapped")).isEqualTo("second");
     assertThat(run("outputs", stream, "--json").parseRows()).hasSize(75);

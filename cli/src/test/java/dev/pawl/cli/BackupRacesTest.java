@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.ObjectStore;
+import dev.pawl.backup.RestoreOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
@@ -408,7 +409,7 @@ class BackupRacesTest {
     run("tenant", "create", "other");
     assertThatThrownBy(() -> backups.restoreBackup(access, id, null))
         .hasMessageContaining("--reset-time");
-    backups.restoreBackup(access, id, null, true);
+    backups.runRestore(access, id, new RestoreOptions(null, /* resetsTime= */ true, false, false));
     assertThat(readCallbackMillis()).isLessThan(aheadMillis);
     run("tenant", "remove", "acme");
     run("tenant", "remove", "other");
@@ -568,6 +569,7 @@ class BackupRacesTest {
       assertThat(listSettings(exportCatalog())).isEqualTo(listSettings(empty));
     }
 
+    run("token", "resume", "--all");
     assertThat(listSettings(exportCatalog())).isEqualTo(listSettings(original));
     assertThat(run("outputs", "--all-tenants", "--subscription=workers", "--json").parseRows())
         .hasSize(1);

@@ -24,6 +24,7 @@ import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.ResumeTokens;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
@@ -280,6 +281,16 @@ public final class Admin {
 
   public void revokeToken(String tokenId) {
     callCatalog(new RevokeToken(tokenId));
+  }
+
+  /** Lets a token that a restore has suspended authenticate. Returns false if it was not. */
+  public boolean resumeToken(String tokenId) {
+    return callCatalog(new ResumeTokens(null, tokenId)).count() > 0;
+  }
+
+  /** Resumes a tenant's suspended tokens or, with a null one, all. Returns their number. */
+  public int resumeTokens(@Nullable String tenant) {
+    return callCatalog(new ResumeTokens(tenant, null)).count();
   }
 
   /** Like {@link #deployVersion}, for a caller that does not need to know whether it acted. */

@@ -79,8 +79,13 @@ public sealed interface BackupItem {
       byte[] timers)
       implements BackupItem {}
 
-  /** The key whose two hashes are {@code digest}. {@code ranges} are its {@code KeySequences}. */
-  record SavedSequences(int streamId, byte[] digest, byte[] ranges) implements BackupItem {
+  /**
+   * The key whose two hashes are {@code digest}. {@code ranges} are its {@code KeySequences}.
+   *
+   * @param isErased whether a restore must drop their hashes of payloads; false in a backup
+   */
+  record SavedSequences(int streamId, byte[] digest, byte[] ranges, boolean isErased)
+      implements BackupItem {
     public long getKeyHash() {
       return Bytes.getLong(digest, 0);
     }

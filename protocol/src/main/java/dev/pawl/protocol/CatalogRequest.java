@@ -115,19 +115,50 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
     }
   }
 
+  /**
+   * Lets suspended tokens authenticate: the one with {@code tokenId} if that is not null, or else
+   * those of {@code tenant}, or else all.
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record ResumeTokens(@Nullable String tenant, @Nullable String tokenId)
+      implements CatalogRequest<ResumedTokens>, TenantChange {}
+
+  /** {@code count} omits the tokens that were not suspended. */
+  record ResumedTokens(int count) {}
+
   @Operation(roles = ADMIN, effect = NONE)
   record ListTokens(@Nullable String tenant) implements CatalogRequest<Tokens> {}
 
   /** Only a hash of {@code secret} is stored, so it is shown once. */
   record IssuedToken(Token token, String secret) {}
 
-  /** {@code expiresAtMillis} is null if it does not expire. */
+  /**
+   * A token, without its secret.
+   *
+   * @param expiresAtMillis null if it does not expire
+   * @param isSuspended whether it is refused until {@link ResumeTokens}, because its restore could
+   *     not tell whether it had been revoked
+   */
   record Token(
       String id,
       @Nullable String tenant,
       Principal.Role role,
       long createdAtMillis,
-      @Nullable Long expiresAtMillis) {}
+      @Nullable Long expiresAtMillis,
+      boolean isSuspended) {
+    public Token(
+        String id,
+        @Nullable String tenant,
+        Principal.Role role,
+        long createdAtMillis,
+        @Nullable Long expiresAtMillis) {
+      this(id, tenant, role, createdAtMillis, expiresAtMillis, false);
+    }
+
+    public Token withSuspension(boolean suspends) {
+      return new Token(id, tenant, role, createdAtMillis, expiresAtMillis, suspends);
+    }
+  }
 
   record Tokens(List<Token> tokens) {}
 
@@ -398,6 +429,17 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record ExportCatalog() implements CatalogRequest<CatalogBackup> {}
+
+  /** Adds to the {@link Ledger} an erasure that its partition has committed. Nodes send it. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record RecordErasure(int streamId, byte[] key, long nonce) implements CatalogRequest<Done> {}
+
+  /** {@code pageToken} is empty for the first page. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record ReadLedger(String pageToken) implements CatalogRequest<LedgerPage> {}
+
+  /** {@code nextPageToken} is empty in the last page. */
+  record LedgerPage(Ledger part, String nextPageToken) {}
 
   /** Reads a module's binary or configuration. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)

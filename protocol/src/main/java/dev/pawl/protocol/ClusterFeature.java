@@ -43,6 +43,9 @@ public enum ClusterFeature {
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3),
 
+  /** The catalog records erased keys for restores, and a token may be suspended. */
+  RESTORE_LEDGER(4),
+
   /** A restored output keeps its id. */
   RESTORED_OUTPUT_IDS(4),
 

@@ -102,6 +102,7 @@ class CommandTargetTest {
     return List.of(
         createScenario("remove tenant", TenantFixture::replaceTenant, Admin::removeTenant),
         createScenario("accept loss", TenantFixture::replaceTenant, Admin::acceptLoss),
+        createScenario("resume tokens", TenantFixture::replaceTenant, Admin::resumeTokens),
         createScenario(
             "set quota",
             TenantFixture::replaceTenant,

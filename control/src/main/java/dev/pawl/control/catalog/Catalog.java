@@ -11,6 +11,7 @@ import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.IncarnationsRow;
+import dev.pawl.control.catalog.Row.LedgerRow;
 import dev.pawl.control.catalog.Row.LossesRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
@@ -27,6 +28,7 @@ import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Incarnation;
+import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.Partitioner;
@@ -65,6 +67,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, StreamRow> streamsByPath = TreePMap.empty();
   private TreePMap<String, TokenRow> tokens = TreePMap.empty();
   private TreePMap<String, RevocationsRow> revocations = TreePMap.empty();
+  private TreePMap<String, LedgerRow> ledger = TreePMap.empty();
   private TreePMap<String, BinaryRow> binaries = TreePMap.empty();
   private TreePMap<String, Integer> binaryReferenceCounts = TreePMap.empty();
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
@@ -93,6 +96,7 @@ public final class Catalog implements Definitions {
     streamsByPath = base.streamsByPath;
     tokens = base.tokens;
     revocations = base.revocations;
+    ledger = base.ledger;
     binaries = base.binaries;
     binaryReferenceCounts = base.binaryReferenceCounts;
     subscriptions = base.subscriptions;
@@ -263,6 +267,16 @@ public final class Catalog implements Definitions {
     return revocations.get(scope);
   }
 
+  /** Returns the rows in the order of their keys. */
+  public Collection<LedgerRow> getLedgerRows() {
+    return ledger.values();
+  }
+
+  public Ledger.@Nullable Entry findLedgerEntry(String key) {
+    LedgerRow row = ledger.get(key);
+    return row == null ? null : row.entry();
+  }
+
   public Collection<BinaryRow> getBinaries() {
     return binaries.values();
   }
@@ -384,6 +398,7 @@ public final class Catalog implements Definitions {
             streams.values(),
             tokens.values(),
             revocations.values(),
+            ledger.values(),
             binaries.values(),
             subscriptions.values(),
             connectorBindings.getRows(),
@@ -410,6 +425,7 @@ public final class Catalog implements Definitions {
       case TakeoverRow row -> takeovers = update(takeovers, row.partition(), row, mutation);
       case TokenRow row -> tokens = update(tokens, row.token().id(), row, mutation);
       case RevocationsRow row -> revocations = update(revocations, row.scope(), row, mutation);
+      case LedgerRow row -> ledger = update(ledger, row.getKey(), row, mutation);
       case BinaryRow row -> binaries = update(binaries, row.sha256(), row, mutation);
       case SubscriptionRow row ->
           subscriptions = update(subscriptions, row.subscription().name(), row, mutation);

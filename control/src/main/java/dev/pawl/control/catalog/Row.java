@@ -7,6 +7,7 @@ import dev.pawl.protocol.ConnectorBinding;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Incarnation;
+import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PartitionLoss;
@@ -29,6 +30,7 @@ public sealed interface Row
         Row.StreamRow,
         Row.TokenRow,
         Row.RevocationsRow,
+        Row.LedgerRow,
         Row.BinaryRow,
         Row.SubscriptionRow,
         Row.ReplacedDefaultsRow,
@@ -53,6 +55,7 @@ public sealed interface Row
       case StreamRow stream -> "stream/" + stream.definition().id();
       case TokenRow token -> "token/" + token.token().id();
       case RevocationsRow revocations -> "revocations/" + revocations.scope();
+      case LedgerRow row -> row.entry().getKey();
       case BinaryRow binary -> "binary/" + binary.sha256();
       case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
       case ReplacedDefaultsRow _ -> "replaced-defaults";
@@ -257,6 +260,9 @@ public sealed interface Row
   record RevocationsRow(
       String scope, long version, String tokenIds, int removedTenantId, String removedTokenIds)
       implements Row {}
+
+  /** An erased key or an eviction. The ledger's revoked tokens are {@link RevocationsRow}s. */
+  record LedgerRow(Ledger.Entry entry) implements Row {}
 
   /** See {@link ConnectorBindings}. */
   record ConnectorRow(ConnectorBinding binding) implements Row {}

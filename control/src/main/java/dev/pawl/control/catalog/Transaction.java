@@ -9,6 +9,7 @@ import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.IncarnationsRow;
+import dev.pawl.control.catalog.Row.LedgerRow;
 import dev.pawl.control.catalog.Row.LossesRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
@@ -154,6 +155,7 @@ public final class Transaction {
             ConnectorRow _,
             DefaultQuotasRow _,
             EnforcementRow _,
+            LedgerRow _,
             RevocationsRow _ -> {}
       }
     }
@@ -180,7 +182,7 @@ public final class Transaction {
       case TenantRow tenant -> !before.getStreams(tenant).isEmpty();
       case TokenRow _ -> mutation.isDeletion();
       case TakeoverRow _ -> false;
-      case LossesRow _, IncarnationsRow _, CertificatesRow _ -> false;
+      case LossesRow _, IncarnationsRow _, LedgerRow _, CertificatesRow _ -> false;
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, ConnectorRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
@@ -195,7 +197,7 @@ public final class Transaction {
       case SubscriptionRow row -> mutation.isDeletion() || row.replacesDefault();
       case ReplacedDefaultsRow _ -> true;
       case TakeoverRow _ -> false;
-      case LossesRow _, IncarnationsRow _, CertificatesRow _ -> false;
+      case LossesRow _, IncarnationsRow _, LedgerRow _, CertificatesRow _ -> false;
       case ConnectorRow _ -> false;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, TokenRow _, RestoresRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->

@@ -8,8 +8,10 @@ import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
@@ -225,6 +227,18 @@ public final class CatalogCopy {
         catalog.getVersion() >= minTrustedVersion
             && (isCurrent || catalog.getVersion() >= trustedFromVersion);
     peers.setCatalogVersion(isTrusted() ? catalog.getVersion() : 0);
+  }
+
+  /** Makes one attempt of an idempotent call to the catalog's leader. Exactly one callback runs. */
+  public <R extends Record> void callLeader(
+      CatalogRequest<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    List<Route> routes = leaderLink.getRoutes();
+    if (routes.isEmpty()) {
+      onFailure.accept(Failure.of(ErrorCode.UNAVAILABLE, "the catalog has no leader"));
+      return;
+    }
+    Route route = leaderLink.isSilent() ? routes.getLast() : routes.getFirst();
+    peers.call(route, Frames.CATALOG_GROUP, request, SYNC_TIMEOUT_MILLIS, onReply, onFailure);
   }
 
   /** One answer of the leader is enough, however long the copy then takes to reach its version. */

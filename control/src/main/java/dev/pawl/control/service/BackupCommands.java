@@ -195,6 +195,9 @@ final class BackupCommands {
   }
 
   private void restoreToken(SavedToken saved, List<Integer> savedTenantIds) {
+    if (saved.token().isSuspended()) {
+      requireFeature(ClusterFeature.RESTORE_LEDGER);
+    }
     String tenant = saved.token().tenant();
     int tenantId = tenant == null ? Principal.ALL_TENANTS : getRestoringTenant(tenant).id();
     if (transaction.getCatalog().findToken(saved.token().id()) == null

@@ -43,6 +43,8 @@ import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
+import dev.pawl.protocol.CatalogRequest.ReadLedger;
+import dev.pawl.protocol.CatalogRequest.RecordErasure;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
@@ -51,6 +53,7 @@ import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.CatalogRequest.ResumeTokens;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetDefaultQuotas;
@@ -268,6 +271,7 @@ public final class CatalogService {
       case CreateToken create ->
           tenants.createToken(create, caller.session().findTokenId(), clock.getEpochMillis());
       case RevokeToken(String tokenId) -> tenants.revokeToken(tokenId);
+      case ResumeTokens resume -> tenants.resumeTokens(resume);
       case ListTokens list -> tenants.listTokens(list.tenant());
       case DeployModule _, SetModuleConfig _ ->
           throw new IllegalArgumentException("the module is not validated");
@@ -299,6 +303,10 @@ public final class CatalogService {
       case SetNodeAddress move -> nodes.setAddress(move.nodeId(), move.address());
       case ListNodes _ -> nodes.listNodes();
       case ExportCatalog _ -> backups.exportCatalog();
+      case RecordErasure erasure ->
+          new LedgerCommands(transaction).recordErasure(erasure, clock.getEpochMillis());
+      case ReadLedger(String pageToken) ->
+          new LedgerCommands(transaction).readLedger(pageToken, clock.getEpochMillis());
       case GetBinary(String sha256) -> backups.getBinary(sha256);
       case BeginRestore begin -> backups.beginRestore(begin);
       case RestoreObjects restore -> backups.restoreObjects(restore);

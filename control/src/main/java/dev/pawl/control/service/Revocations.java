@@ -1,14 +1,16 @@
 package dev.pawl.control.service;
 
+import static dev.pawl.protocol.Ledger.RevokedTokens.computeScope;
+
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.RevocationsRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
-import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.Ledger.RevokedTokens;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -18,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers revoked tokens by the name of their tenant, so that a restore does not revive one. */
 final class Revocations {
-  /** A list has at most 17 KB. */
-  private static final int MAX_TOKENS_PER_TENANT = 1_000;
-
   private static final int MAX_REMOVED_TENANT_COUNT = 4_000;
   private static final String SEPARATOR = ",";
 
@@ -66,6 +65,10 @@ final class Revocations {
                 && splitIds(row.removedTokenIds()).noneMatch(token.id()::equals)));
   }
 
+  static RevokedTokens toLedgerEntry(RevocationsRow row) {
+    return new RevokedTokens(row.scope(), splitIds(row.tokenIds()).toList(), row.removedTenantId());
+  }
+
   /** Returns the row of {@code scope}, which may be new, or null before cluster version 3. */
   private static @Nullable RevocationsRow findRowToUpdate(Transaction transaction, String scope) {
     Catalog catalog = transaction.getCatalog();
@@ -80,7 +83,7 @@ final class Revocations {
   private static String prependIds(List<TokenRow> tokens, String earlierIds) {
     return Stream.concat(tokens.stream().map(row -> row.token().id()), splitIds(earlierIds))
         .distinct()
-        .limit(MAX_TOKENS_PER_TENANT)
+        .limit(RevokedTokens.MAX_TOKEN_COUNT)
         .collect(Collectors.joining(SEPARATOR));
   }
 
@@ -104,9 +107,5 @@ final class Revocations {
         .collect(Collectors.partitioningBy(row -> row.tokenIds().isEmpty()))
         .values()
         .forEach(rows -> rows.stream().skip(MAX_REMOVED_TENANT_COUNT).forEach(transaction::delete));
-  }
-
-  private static String computeScope(@Nullable String tenant) {
-    return tenant == null ? "" : Secrets.computeSha256(tenant);
   }
 }

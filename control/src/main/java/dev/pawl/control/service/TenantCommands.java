@@ -9,6 +9,8 @@ import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.ReleasedStreams;
+import dev.pawl.protocol.CatalogRequest.ResumeTokens;
+import dev.pawl.protocol.CatalogRequest.ResumedTokens;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Tenants;
 import dev.pawl.protocol.CatalogRequest.Token;
@@ -204,22 +206,45 @@ final class TenantCommands {
   }
 
   Done revokeToken(String tokenId) {
-    Checks.requireName("token", tokenId);
-    TokenRow token = catalog.findToken(tokenId);
-    if (token == null || !principal.canReach(token.tenantId())) {
-      throw new PawlException(ErrorCode.NOT_FOUND, "no token has that id");
-    }
+    TokenRow token = getToken(tokenId);
     transaction.delete(token);
     Revocations.addToken(transaction, token);
     return new Done();
   }
 
+  /** Leaves out the tokens of an unfinished restore. */
+  ResumedTokens resumeTokens(ResumeTokens request) {
+    String tokenId = request.tokenId();
+    List<TokenRow> suspended =
+        (tokenId == null ? selectTokens(request.tenant()) : List.of(getToken(tokenId)))
+            .stream()
+                .filter(row -> row.token().isSuspended())
+                .filter(row -> !catalog.getRestores().isRestoringTenant(row.tenantId()))
+                .toList();
+    for (TokenRow row : suspended) {
+      transaction.put(
+          new TokenRow(row.token().withSuspension(false), row.tenantId(), row.secretSha256()));
+    }
+    return new ResumedTokens(suspended.size());
+  }
+
+  private TokenRow getToken(String tokenId) {
+    Checks.requireName("token", tokenId);
+    TokenRow token = catalog.findToken(tokenId);
+    if (token == null || !principal.canReach(token.tenantId())) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "no token has that id");
+    }
+    return token;
+  }
+
+  private Collection<TokenRow> selectTokens(@Nullable String tenant) {
+    return tenant == null ? catalog.getTokens() : getTokens(getTenantId(tenant));
+  }
+
   /** Lists a tenant's tokens or, with a null {@code tenant}, all that the principal can reach. */
   Tokens listTokens(@Nullable String tenant) {
-    Collection<TokenRow> rows =
-        tenant == null ? catalog.getTokens() : getTokens(getTenantId(tenant));
     return new Tokens(
-        rows.stream()
+        selectTokens(tenant).stream()
             .filter(row -> principal.canReach(row.tenantId()))
             .map(TokenRow::token)
             .toList());

@@ -37,7 +37,6 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.TokenSecrets;
 import dev.pawl.sandbox.ExecutionLevel;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -68,18 +67,10 @@ class CommandsTest {
     assertFails(ErrorCode.INVALID_ARGUMENT, () -> deploy("acme", name, 1, false));
   }
 
-  @Test
-  void revocationBeforeClusterVersion3IsRemembered() {
-    checkRevocationAtClusterVersion2(3);
-  }
-
-  @Test
-  @ExpectedFailure(value = "admin6/03", message = "the revocation is remembered")
-  void revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3() {
-    checkRevocationAtClusterVersion2(2);
-  }
-
-  private void checkRevocationAtClusterVersion2(int removalVersion) {
+  /** If its tenant is removed before that version too, a restore must suspend every token. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void revocationBeforeClusterVersion3IsRememberedOrInDoubt(int removalVersion) {
     setClusterVersion(2);
     Token revoked = createToken(SECRET);
     Token kept = createToken(TokenSecrets.generateSecret(new SplittableRandom(2)));
@@ -90,9 +81,12 @@ class CommandsTest {
 
     assertThat(Revocations.isRevoked(catalog, revoked, List.of(tenant.id())))
         .as("the revocation is remembered")
-        .isTrue();
+        .isEqualTo(removalVersion == 3);
     createTenant("acme");
     commit(it -> new TenantCommands(it, OPERATOR).removeTenant("acme"));
+    assertThat(catalog.getRevocations())
+        .map(row -> Revocations.toLedgerEntry(row).isCompleteSince(tenant.id(), null))
+        .containsExactly(removalVersion == 3);
     assertThat(Revocations.isRevoked(catalog, kept, List.of(tenant.id()))).isFalse();
     assertThat(Revocations.isRevoked(catalog, revoked, List.of()))
         .as("a token that this cluster may never have had")

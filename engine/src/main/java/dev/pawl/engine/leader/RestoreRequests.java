@@ -198,6 +198,11 @@ final class RestoreRequests {
       case SavedMark item -> mergeMark(stream, item);
       case SavedInstance item -> appendInstance(stream, item);
       case SavedSequences item when Instances.exists(getLoadedRow(findSequenceRow(item))) -> {}
+      case SavedSequences(int streamId, byte[] digest, byte[] ranges, boolean isErased)
+          when isErased ->
+          log.appendRestoredItem(
+              stream,
+              new SavedSequences(streamId, digest, SequenceRows.erasePayloadHashes(ranges), true));
       default -> log.appendRestoredItem(stream, anyItem);
     }
   }

@@ -123,7 +123,7 @@ public final class BackupReader {
     byte[] key = Instances.viewKey(instance, new Slice()).toByteArray();
     byte[] state = Instances.viewState(instance, new Slice()).toByteArray();
     if (SequenceRows.isOwnerId(moduleId)) {
-      items.add(new SavedSequences(streamId, key, state));
+      items.add(new SavedSequences(streamId, key, state, /* isErased= */ false));
       return instance.length;
     }
     int version = Instances.getModuleVersion(instance);

@@ -72,13 +72,25 @@ public final class SequenceRows {
         decode(row, record.getValue(), sequences).suspectReuse();
         sequences.encode(encoded, /* dropsOtherHashes= */ false);
       }
-      case ERASE_PAYLOAD_HASHES -> {
-        decode(row, 0, sequences).dropHashes();
-        sequences.encode(encoded, /* dropsOtherHashes= */ true);
-      }
+      case ERASE_PAYLOAD_HASHES -> encodeWithoutHashes(decode(row, 0, sequences), encoded);
       default -> addSequence(row, record.getValue(), record.openEffects(entry, effects));
     }
     writeState(record.getTenantId(), record.getStreamId(), slot);
+  }
+
+  /** Returns what an erasure leaves of a row's state. */
+  public static byte[] erasePayloadHashes(byte[] state) {
+    if (KeySequences.isRangesOnly(state, 0, state.length)) {
+      return state;
+    }
+    WireWriter writer = new WireWriter();
+    encodeWithoutHashes(new KeySequences().decode(state, 0, state.length, 0), writer);
+    return writer.toByteArray();
+  }
+
+  private static void encodeWithoutHashes(KeySequences decoded, WireWriter writer) {
+    decoded.dropHashes();
+    decoded.encode(writer, /* dropsOtherHashes= */ true);
   }
 
   private void addSequence(byte[] row, long sequence, WireReader fields) {

@@ -54,12 +54,21 @@ final class Authenticator {
    */
   @Nullable Authentication findToken(String tokenId) {
     TokenRow row = catalogCopy.isTrusted() ? catalogCopy.getCatalog().findToken(tokenId) : null;
-    return row == null ? null : toAuthentication(row);
+    return row == null || row.token().isSuspended() ? null : toAuthentication(row);
   }
 
   boolean isValid(Authentication authentication) {
     return authentication.equals(Authentication.OPERATOR)
-        || findUnexpired(authentication.tokenId()) != null;
+        || isActive(findUnexpired(authentication.tokenId()));
+  }
+
+  private static boolean isActive(@Nullable TokenRow row) {
+    return row != null && !row.token().isSuspended();
+  }
+
+  private @Nullable TokenRow findBySecret(String sha256) {
+    TokenRow row = findUnexpired(Secrets.getTokenId(sha256));
+    return row != null && row.secretSha256().equals(sha256) ? row : null;
   }
 
   /** An expired token stays in the catalog, so that a wrong clock cannot end it for good. */
@@ -78,8 +87,11 @@ final class Authenticator {
     } else if (authentication != null) {
       result.complete(authentication);
     } else if (isFinal) {
-      result.completeExceptionally(
-          new PawlException(ErrorCode.UNAUTHENTICATED, "the token is unknown, revoked or expired"));
+      String reason =
+          findBySecret(sha256) == null
+              ? "the token is unknown, revoked or expired"
+              : "the token is suspended since a restore; an operator must resume it with 'pawl token resume'";
+      result.completeExceptionally(new PawlException(ErrorCode.UNAUTHENTICATED, reason));
     } else {
       result.completeExceptionally(
           new PawlException(
@@ -97,8 +109,8 @@ final class Authenticator {
       // The copy may be from before the token's revocation.
       return null;
     }
-    TokenRow row = findUnexpired(Secrets.getTokenId(sha256));
-    return row == null || !row.secretSha256().equals(sha256) ? null : toAuthentication(row);
+    TokenRow row = findBySecret(sha256);
+    return row == null || row.token().isSuspended() ? null : toAuthentication(row);
   }
 
   private static Authentication toAuthentication(TokenRow row) {

@@ -1,6 +1,7 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.EpochFence;
 import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.placement.Loops;
@@ -77,6 +78,8 @@ public final class Node {
     IntakeTick tick =
         new IntakeTick(settings.tick(), settings.spec().id(), clock.getMonotonicNanos());
     StageLatencies stageLatencies = new StageLatencies();
+    controlExecutor = loops.getFirst().executor();
+    ErasureReporter erasures = new ErasureReporter(controlExecutor, this::getCatalogCopy);
     List<PartitionLoop> hostingLoops = new ArrayList<>();
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {
       LoopResources resources = loops.get(loopIndex);
@@ -96,10 +99,10 @@ public final class Node {
               engine,
               forwarding,
               new IntakeQueue(clock, tick, resources.executor()),
+              erasures,
               stageLatencies,
               eventLog));
     }
-    controlExecutor = loops.getFirst().executor();
     partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor, stageLatencies);
     controlLoop =
         new ControlLoop(
@@ -149,6 +152,10 @@ public final class Node {
   /** While no client can connect, the node hands over its leaderships, and still votes. */
   public void setCertificateExpired(boolean isExpired) {
     controlLoop.setCertificateExpired(isExpired);
+  }
+
+  private CatalogCopy getCatalogCopy() {
+    return controlLoop.getCatalogCopy();
   }
 
   EpochFence getFence() {

@@ -29,6 +29,7 @@ final class PartitionLoop implements NodeLoop {
   private final ReplicaHost host;
   private final Reconciler reconciler;
   private final IntakeQueue intake;
+  private final ErasureReporter erasures;
   private final StageSampler sampler;
   private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private final Counter cachedEntryBytes = new Counter();
@@ -44,6 +45,7 @@ final class PartitionLoop implements NodeLoop {
       Engine engine,
       LoopForwarding forwarding,
       IntakeQueue intake,
+      ErasureReporter erasures,
       StageLatencies stageLatencies,
       ReplicaListener listener) {
     int nodeId = settings.spec().id();
@@ -52,6 +54,7 @@ final class PartitionLoop implements NodeLoop {
     this.engine = engine;
     this.forwarding = forwarding;
     this.intake = intake;
+    this.erasures = erasures;
     host =
         new ReplicaHost(
             nodeId,
@@ -148,7 +151,7 @@ final class PartitionLoop implements NodeLoop {
     } else if (Frames.getType(frame) == ForwardFrames.MESSAGES) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
     }
-    engine.onClientFrame(session, frame);
+    engine.onClientFrame(erasures.interceptErasure(session, frame), frame);
   }
 
   @Override

@@ -231,6 +231,21 @@ final class Api {
             Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken))
                 .allowRepeat(),
             Route.of(
+                "POST",
+                "/v1/tokens/{id}/resume",
+                bindAdmin(CatalogEndpoints::resumeTokens),
+                "change_id"),
+            Route.of(
+                "POST",
+                TENANT + "/resume-tokens",
+                bindAdmin(CatalogEndpoints::resumeTokens),
+                "change_id"),
+            Route.of(
+                "POST",
+                "/v1/resume-tokens",
+                bindAdmin(CatalogEndpoints::resumeTokens),
+                "change_id"),
+            Route.of(
                 "GET",
                 TENANT + "/streams",
                 bindAdmin(CatalogEndpoints::listStreams, CATALOG_BYTES)),

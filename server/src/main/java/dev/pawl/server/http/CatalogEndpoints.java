@@ -91,6 +91,15 @@ final class CatalogEndpoints {
     return Responses.createEmpty();
   }
 
+  static FullHttpResponse resumeTokens(Exchange exchange, Admin admin) throws IOException {
+    String id = exchange.findPathParameter("id");
+    int count =
+        id == null
+            ? admin.resumeTokens(exchange.findPathParameter("tenant"))
+            : admin.resumeToken(id) ? 1 : 0;
+    return Responses.createJson(new Row().add("resumed_count", count));
+  }
+
   static FullHttpResponse listStreams(Exchange exchange, Admin admin) throws IOException {
     List<StreamDefinition> streams = admin.listStreams(exchange.getPathParameter("tenant"));
     return Responses.createJson(

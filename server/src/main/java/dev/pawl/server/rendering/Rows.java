@@ -42,7 +42,8 @@ public final class Rows {
         .add("tenant", token.tenant())
         .add("role", token.role().name().toLowerCase(Locale.ROOT))
         .addTime("created_at", token.createdAtMillis())
-        .addTime("expires_at", token.expiresAtMillis());
+        .addTime("expires_at", token.expiresAtMillis())
+        .add("suspended", token.isSuspended());
   }
 
   public static Row describeSubscription(SubscriptionStatus status) {

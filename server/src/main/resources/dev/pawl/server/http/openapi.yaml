@@ -477,6 +477,41 @@ paths:
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tokens/{id}/resume:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: resumeToken
+      x-commands: [token resume]
+      summary: Resumes a token that a restore has suspended.
+      parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/ResumedTokens" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/resume-tokens:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: resumeTenantTokens
+      summary: Resumes a tenant's suspended tokens.
+      parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/ResumedTokens" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/resume-tokens:
+    post:
+      operationId: resumeAllTokens
+      summary: Resumes every suspended token.
+      parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/ResumedTokens" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -1069,6 +1104,7 @@ components:
         role: { type: string, enum: [send, read, consume, admin] }
         created_at_millis: { type: integer, format: int64 }
         expires_at_millis: { type: [integer, "null"], format: int64 }
+        suspended: { type: boolean }
         secret: { type: string }
     Module:
       type: object
@@ -1282,6 +1318,12 @@ components:
         role: { type: string }
         created_at_millis: { type: integer, format: int64 }
         expires_at_millis: { type: [integer, "null"], format: int64 }
+        suspended: { type: boolean, description: "Whether it is refused until it is resumed, because its restore could not tell whether it had been revoked." }
+    ResumedTokens:
+      type: object
+      required: [resumed_count]
+      properties:
+        resumed_count: { type: integer, format: int64, description: "Omits the tokens that were not suspended." }
     RebuiltInstance:
       type: object
       required: [key, generation, module_version, timers, state_base64, previous_timers, previous_state_base64, is_changed, input_count, skipped_count]

@@ -288,6 +288,9 @@ class HttpApiTest extends HttpTestBase {
         DELETE $TENANT
         POST $TENANT/tokens?role=admin
         DELETE /v1/tokens/$TOKEN
+        POST /v1/tokens/$TOKEN/resume
+        POST $TENANT/resume-tokens
+        POST /v1/resume-tokens
         GET $TENANT/streams
         POST $STREAM/messages
         GET $STREAM/outputs

@@ -32,6 +32,7 @@ final class BackupOperator {
   private final Client client;
   private final Backups backups;
   private final Map<String, Long> startNanosById = new HashMap<>();
+  private final Map<String, Long> endNanosById = new HashMap<>();
 
   BackupOperator(Environment environment, Cluster cluster, DataLossRun.Waiter waiter) {
     this.environment = environment;
@@ -48,7 +49,9 @@ final class BackupOperator {
       long startNanos = environment.getNowNanos();
       boolean hadFaults = cluster.getNetwork().hasFaults;
       try {
-        startNanosById.put(backups.createBackup(new Access(), false).id(), startNanos);
+        String id = backups.createBackup(new Access(), false).id();
+        startNanosById.put(id, startNanos);
+        endNanosById.put(id, environment.getNowNanos());
         backups.deleteOldBackups(new Access(), KEPT_BACKUP_COUNT);
       } catch (PawlException e) {
         Client.requireExpected("a backup", e.toFailure());
@@ -63,6 +66,10 @@ final class BackupOperator {
 
   long getStartNanos(String id) {
     return requireNonNull(startNanosById.get(id));
+  }
+
+  long getEndNanos(String id) {
+    return requireNonNull(endNanosById.get(id));
   }
 
   /** Runs a restore again for as long as faults interrupt it. */

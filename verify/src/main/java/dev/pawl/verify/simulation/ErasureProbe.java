@@ -39,8 +39,7 @@ final class ErasureProbe {
   private static final String MODULE = "copy";
   private static final String ERASED_PREFIX = "erased-";
   private static final String KEPT_PREFIX = "kept-";
-  private static final byte[] GUEST =
-      GuestVersion.compile(GuestVersion.readResource("erasure.wat"));
+  static final byte[] GUEST = GuestVersion.compile(GuestVersion.readResource("erasure.wat"));
   private static final int CONCURRENT_KEY_COUNT = 3;
   private static final long MAX_PAUSE_MILLIS = 1_000;
 

@@ -42,6 +42,8 @@ public enum Invariant {
    * An erased key or tenant leaves every read at once and every file in time; nothing else does.
    */
   ERASURE_IS_EXACT,
+  /** A restore revives no erased key or revoked token, and omits or suspends no other. */
+  RESTORE_APPLIES_LEDGER,
   LINEARIZABLE_READS,
   /** A timer fires once, and not before its deadline. */
   TIMERS_FIRE_ONCE,

@@ -162,14 +162,18 @@ final class PipelineRun {
   /** Returns the partitioner of the restored streams. */
   private Partitioner replaceByBackup(Gateways senders, long durationMillis) {
     BackupOperator backups = new BackupOperator(environment, cluster, waiter);
+    RestoreProbe probe = new RestoreProbe(environment, cluster, waiter);
+    probe.start();
     environment.schedule(Environment.toNanos(durationMillis), () -> isStopped = true);
     faults.injectDuring(durationMillis, backups::createBackups);
     waitUntilSettled();
     waiter.waitUntil(() -> senders.getPendingCount() == 0, () -> "sends are pending");
     call(Frames.CATALOG_GROUP, new RemoveTenant(TENANT));
+    probe.stopAndRemoveTenant();
     String id = backups.drawBackupId();
     faults.injectDuring(durationMillis / 4, () -> backups.restoreBackup(id));
     waitUntilSettled();
+    probe.checkRestored(backups.getStartNanos(id), backups.getEndNanos(id));
     findStreams();
     Partitioner partitioner = call(Frames.CATALOG_GROUP, new ExportCatalog()).partitioner();
     senders.resendAll(partitioner, backups.getStartNanos(id), waiter);

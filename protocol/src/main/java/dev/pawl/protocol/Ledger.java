@@ -1,0 +1,94 @@
+package dev.pawl.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of the catalog's record of erased keys and revoked tokens, which a restore applies to an
+ * earlier backup. It has every entry up to {@code catalogVersion}, and maybe later ones.
+ *
+ * @param lossIdFloor changes whenever the catalog accepts a loss, which may undo entries
+ */
+public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List<Entry> entries) {
+  public sealed interface Entry {
+    /** Returns what identifies the entry in the catalog, and orders the pages of a copy. */
+    String getKey();
+  }
+
+  /** The two keyed hashes of a stream's key. A restored stream keeps them. */
+  public record KeyDigest(long firstHash, long secondHash) {
+    public static KeyDigest compute(Partitioner partitioner, int streamId, byte[] key) {
+      return new KeyDigest(
+          partitioner.computeKeyHash(streamId, key, 0, key.length),
+          partitioner.computeSecondKeyHash(streamId, key, 0, key.length));
+    }
+  }
+
+  /**
+   * The last erasure of a key. It is recorded after its partition has committed it.
+   *
+   * @param tenantHash from {@link ConnectorBinding#hashName}
+   * @param nonce of the erasure's {@link ChangeId}
+   */
+  public record ErasedKey(
+      long tenantHash, KeyDigest digest, long catalogVersion, long timeMillis, long nonce)
+      implements Entry {
+    @Override
+    public String getKey() {
+      return "ledger/erased/" + digest.firstHash() + "/" + digest.secondHash();
+    }
+  }
+
+  /** The newest {@link ErasedKey} that the ledger has evicted, of the tenants in one bucket. */
+  public record Eviction(int bucket, long catalogVersion, long timeMillis) implements Entry {
+    private static final int BUCKET_COUNT = 4_096;
+
+    public static int getBucket(long tenantHash) {
+      return Math.floorMod(tenantHash, BUCKET_COUNT);
+    }
+
+    /** It follows those of erased keys, so a copy also shows an eviction between its pages. */
+    @Override
+    public String getKey() {
+      return "ledger/eviction/" + bucket;
+    }
+  }
+
+  /**
+   * The last revoked tokens of every tenant that has had one name.
+   *
+   * @param tokenIds newest first
+   * @param removedTenantId the first such tenant whose removal the catalog remembers, or 0
+   */
+  public record RevokedTokens(String scope, List<String> tokenIds, int removedTenantId)
+      implements Entry {
+    /** A list has at most 17 KB. */
+    public static final int MAX_TOKEN_COUNT = 1_000;
+
+    /** Returns the SHA-256 of a tenant's name, or the empty scope of cluster-wide tokens. */
+    public static String computeScope(@Nullable String tenant) {
+      return tenant == null ? "" : Sha256.computeHex(tenant.getBytes(UTF_8));
+    }
+
+    @Override
+    public String getKey() {
+      return "revocations/" + scope;
+    }
+
+    /**
+     * Returns whether the catalog knows every revocation that followed a backup of a tenant, which
+     * was removed since.
+     *
+     * @param earlier this entry in the backup's ledger, if that has one
+     */
+    public boolean isCompleteSince(int savedTenantId, @Nullable RevokedTokens earlier) {
+      boolean overlaps =
+          earlier != null && earlier.tokenIds.stream().limit(1).anyMatch(tokenIds::contains);
+      return removedTenantId != 0
+          && removedTenantId <= savedTenantId
+          && (tokenIds.size() < MAX_TOKEN_COUNT || overlaps);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.pawl.server.core;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.node.CatalogCopy;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.protocol.CatalogRequest.RecordErasure;
+import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.PartitionRequest.EraseKey;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request.Done;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withholds the success of an erasure in its key's partition until the catalog's ledger has it. In
+ * the other order, a backup could have both the ledger's entry and the key's data. A repeated
+ * attempt passes here too, so it completes an erasure whose node has failed in between.
+ */
+final class ErasureReporter {
+  /** Exceeds every frame of a valid {@link EraseKey}, so larger ones are not decoded twice. */
+  private static final int MAX_FRAME_BYTES = Limits.MAX_KEY_BYTES + 256;
+
+  private final Executor controlExecutor;
+  private final Supplier<CatalogCopy> catalogCopy;
+
+  ErasureReporter(Executor controlExecutor, Supplier<CatalogCopy> catalogCopy) {
+    this.controlExecutor = controlExecutor;
+    this.catalogCopy = catalogCopy;
+  }
+
+  /** Returns the session through which a partition must answer {@code frame}. Thread-safe. */
+  ClientSession interceptErasure(ClientSession session, byte[] frame) {
+    if (Frames.getType(frame) != Frames.CHANGE || frame.length > MAX_FRAME_BYTES) {
+      return session;
+    }
+    try {
+      return Frames.decodeRequest(frame, session.getPrincipal())
+              instanceof Frames.Call(EraseKey request, ChangeId changeId)
+          ? new ErasingSession(
+              session, new RecordErasure(request.streamId(), request.encodeKey(), changeId.nonce()))
+          : session;
+    } catch (PawlException | MalformedDataException _) {
+      // The partition refuses it.
+      return session;
+    }
+  }
+
+  private void reportErasure(Responder responder, RecordErasure request) {
+    Catalog catalog = catalogCopy.get().getCatalog();
+    if (!catalog.isEnabled(ClusterFeature.RESTORE_LEDGER)
+        || catalog.getPartitioner().getPartition(request.streamId(), request.key())
+            != responder.groupId()) {
+      responder.reply(new Done());
+      return;
+    }
+    catalogCopy
+        .get()
+        .callLeader(request, responder::reply, failure -> responder.fail(describeFailure(failure)));
+  }
+
+  /** The erasure of a removed stream's key cannot succeed, since a restore would not repeat it. */
+  private static Failure describeFailure(Failure cause) {
+    return cause.code() == ErrorCode.NOT_FOUND
+        ? cause
+        : Failure.of(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "the key is erased, but the catalog may not have recorded that for restores, so repeat the erasure: "
+                + cause.message());
+  }
+
+  private final class ErasingSession implements ClientSession {
+    private final ClientSession delegate;
+    private final RecordErasure request;
+
+    ErasingSession(ClientSession delegate, RecordErasure request) {
+      this.delegate = delegate;
+      this.request = request;
+    }
+
+    @Override
+    public Principal getPrincipal() {
+      return delegate.getPrincipal();
+    }
+
+    @Override
+    public @Nullable Failure checkToken() {
+      return delegate.checkToken();
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      if (Frames.getType(frame) == Frames.REPLY) {
+        controlExecutor.execute(() -> reportErasure(Responder.of(delegate, frame), request));
+      } else {
+        delegate.send(frame);
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return delegate.isOpen();
+    }
+  }
+}
