@@ -23,6 +23,7 @@ exchanged, so storage, quotas and removal needed no new code. The position trave
 - **Waiting for every partition stops too much.** One partition whose nodes are all down would have stopped every repaired one. After a round that timed out, a repaired partition runs callbacks, and only its forwarding waits, which keeps the traces intact.
 - **A hold is not in force when it commits.** A partition with an older catalog could still apply a message. So a loss counts as checked only after a further round that finds nothing, whose revision every partition has logged.
 - **Frames can be late.** A message or an answer from a lost position could arrive after the search. The catalog keeps the ranges, and both are refused.
+- **A delayed `tenant accept-loss` would have released a later hold.** It is refused if a check has ended since its change id.
 - **An upgrade would have held pipelines for a loss of months ago.** The first round at cluster version 4 only records the epochs.
 - **A receipt cannot be refused,** since its messages are applied. A tenant with no room gets one receipt per stream, which any loss breaks.
 

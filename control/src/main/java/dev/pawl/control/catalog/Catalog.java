@@ -51,6 +51,8 @@ import org.pcollections.TreePMap;
  * O(log n) and shares the rest with the version before it.
  */
 public final class Catalog implements Definitions {
+  private static final LossesRow NO_LOSSES = new LossesRow(List.of(), 0);
+
   /** The catalog before the first transaction. */
   public static final Catalog EMPTY = new Catalog();
 
@@ -76,7 +78,7 @@ public final class Catalog implements Definitions {
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
   private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false);
   private TreePMap<Integer, CertificatesRow> certificates = TreePMap.empty();
-  private List<PartitionLoss> losses = List.of();
+  private LossesRow losses = NO_LOSSES;
   private List<Incarnation> incarnations = List.of();
   private Partitioner partitioner = cluster.partitioner();
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
@@ -330,7 +332,12 @@ public final class Catalog implements Definitions {
 
   @Override
   public List<PartitionLoss> getLosses() {
-    return losses;
+    return losses.partitions();
+  }
+
+  /** See {@link LossesRow#version}. */
+  public long getLossesVersion() {
+    return losses.version();
   }
 
   /** Returns the current incarnation after its ancestors, or none before the first override. */
@@ -388,7 +395,7 @@ public final class Catalog implements Definitions {
   Stream<Row> streamRows() {
     return Stream.<Collection<? extends Row>>of(
             List.of(cluster, counters, replacedDefaults, defaultQuotas, restores, enforcement),
-            losses.isEmpty() ? List.of() : List.of(new LossesRow(losses)),
+            getLosses().isEmpty() ? List.of() : List.of(losses),
             incarnations.isEmpty() ? List.of() : List.of(new IncarnationsRow(incarnations)),
             nodes.values(),
             certificates.values(),
@@ -414,7 +421,7 @@ public final class Catalog implements Definitions {
       case DefaultQuotasRow row -> defaultQuotas = row;
       case RestoresRow row -> restores = row;
       case CertificatesRow row -> certificates = update(certificates, row.nodeId(), row, mutation);
-      case LossesRow row -> losses = mutation.isDeletion() ? List.of() : row.partitions();
+      case LossesRow row -> losses = mutation.isDeletion() ? NO_LOSSES : row;
       case IncarnationsRow row -> incarnations = mutation.isDeletion() ? List.of() : row.lineage();
       case EnforcementRow row -> enforcement = row;
       case ChangeRow row ->

@@ -201,8 +201,12 @@ public sealed interface Row
   /** The SHA-256 of each of a node's last certificates, newest first. It outlasts the node. */
   record CertificatesRow(int nodeId, List<String> fingerprints) implements Row {}
 
-  /** See {@link Definitions#getLosses}. It is not written while it is empty. */
-  record LossesRow(List<PartitionLoss> partitions) implements Row {}
+  /**
+   * See {@link Definitions#getLosses}. It is not written while it is empty.
+   *
+   * @param version the transaction that wrote it, which follows every hold of a checked loss
+   */
+  record LossesRow(List<PartitionLoss> partitions, long version) implements Row {}
 
   /** The cluster's incarnations, oldest first. It is not written while it is empty. */
   record IncarnationsRow(List<Incarnation> lineage) implements Row {}

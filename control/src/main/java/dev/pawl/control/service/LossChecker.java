@@ -111,7 +111,7 @@ final class LossChecker {
       }
     }
     if (!next.equals(losses)) {
-      writer.update(transaction -> transaction.put(new LossesRow(next)));
+      writer.update(transaction -> transaction.put(new LossesRow(next, transaction.getVersion())));
     }
     if (writer.getCatalog().getVersion() != version) {
       startRoundIfDue();
@@ -126,7 +126,7 @@ final class LossChecker {
     reportedByPartition.forEach(
         (partition, loss) ->
             losses.set(partition - 1, PartitionLoss.createChecked(loss.historyEpoch())));
-    writer.update(transaction -> transaction.put(new LossesRow(losses)));
+    writer.update(transaction -> transaction.put(new LossesRow(losses, transaction.getVersion())));
   }
 
   /** Returns whether one of the streams was not held yet. */

@@ -4,6 +4,7 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
+import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
@@ -45,6 +46,10 @@ final class Namesakes {
     switch (request) {
       case DeployModule deploy ->
           requireDeployTarget(catalog, deploy, changeId, ((Deployment) result).isChanged());
+      case AcceptLoss _ when catalog.getLossesVersion() > changeId.position() ->
+          throw new PawlException(
+              ErrorCode.GENERATION_MISMATCH,
+              "a loss was checked after this request began, so the request released no stream");
       case StreamChange change -> requireOriginalStream(catalog, change, changeId);
       case DeleteSubscription delete ->
           requireOriginalSubscription(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -120,6 +121,18 @@ class ForwardingAfterLossTest {
   void pipelineIsHeldIfItsDestinationHasLostEveryMessage() {
     loseDisks(destinationIds);
 
+    assertThat(listHeldStreams()).containsExactly("counts", "inputs");
+  }
+
+  @Test
+  void delayedAcceptanceReleasesNoLaterHold() {
+    ChangeId changeId = cluster.beginChange();
+    loseDisks(destinationIds);
+
+    TestCluster.assertFails(
+        ErrorCode.GENERATION_MISMATCH,
+        "after this request began",
+        () -> cluster.attemptChange(new AcceptLoss("acme"), changeId));
     assertThat(listHeldStreams()).containsExactly("counts", "inputs");
   }
 

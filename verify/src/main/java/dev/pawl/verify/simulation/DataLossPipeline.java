@@ -8,6 +8,7 @@ import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MessageCursor;
@@ -108,8 +109,18 @@ final class DataLossPipeline {
     // The release may apply a resent message twice, so only a new one is awaited.
     roots.clear();
     PipelineMessage root = addChain();
-    environment.runFor(DRAIN_MILLIS);
-    call(Frames.CATALOG_GROUP, new AcceptLoss(tenant));
+    int attemptCount = 0;
+    while (listStreams().stream().anyMatch(StreamDefinition::isHeldAfterLoss)) {
+      Invariant.PROGRESS.require(attemptCount++ < MAX_DRAIN_COUNT, "%s stays held", tenant);
+      AcceptLoss request = new AcceptLoss(tenant);
+      // It is refused if the check ends between its change id and its attempt.
+      client.call(
+          Frames.CATALOG_GROUP,
+          request,
+          _ -> {},
+          failure -> Client.requireExpected(request, failure, ErrorCode.GENERATION_MISMATCH));
+      environment.runFor(DRAIN_MILLIS);
+    }
     int drainCount = 0;
     while (!readAppliedIds().contains(messages.size() - 1)) {
       Invariant.PROGRESS.require(
