@@ -7,3 +7,4 @@
 - **No fix, in another cluster:** Its only input is the backup, whose bytes are the same whether or not a revocation or erasure followed.
 - **No fix is possible for keys in the same cluster.** Take a backup with keys A and B. One execution erases A, and another erases B; both then remove the tenant. By ERA-2 and ERA-3, nothing of either key stays in the nodes' files, so the restore has the same inputs in both, and must omit A in one and B in the other. Any record that tells them apart, such as a hash, also reveals the erased key to someone with a list of plates.
 - **Test:** `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`. `restoreIntoTheSameClusterOmitsAnErasedKey` is expected to fail.
+- **Since 0.3.0:** The [ledger](restore-ledger.md) fixes the rest.

@@ -35,7 +35,7 @@ In the second pair, one run of each commit missed the latency limit, with 8% and
 - **Versions:** the limits of 800 and 1,000 entries; generators that are seeded through WASI during the warm-up; gaps in a source's mark (known/09).
 - **Kafka and MQTT:** a reset with no copy of the checkpoint; a sink whose cursor topic loses every record; lost commit or abort markers; a broker that is restored from a snapshot; a sink beside clients10/03's fault; a static member that is replaced while it joins; changed routing; the bridge's spool after a tenant is recreated.
 - **Clients:** `pawl outputs` into a socket; Rust's `wasm32-wasip1`.
-- **Operator's tools:** a full rotation under load; S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; cluster-wide tokens in a restore after an accepted loss; an idle leader with an untrusted clock during a restore; the owner of the file that `node add` rewrites.
+- **Operator's tools:** a full rotation under load; S3 lifecycle rules; a restore's lease after 24 hours, or with credentials that cannot delete; an idle leader with an untrusted clock during a restore; the owner of the file that `node add` rewrites.
 
 ## Bugs
 
@@ -43,7 +43,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 
 | Id | State | Test |
 |---|---|---|
-| [admin6/03](bug-admin6-03.md) | partly fixed | `CommandsTest.revocationBeforeClusterVersion3IsRemembered`, `CommandsTest.revocationIsRememberedIfItsTenantIsRemovedBeforeClusterVersion3` (fails) |
+| [admin6/03](bug-admin6-03.md) | fixed by the [ledger](restore-ledger.md) | `CommandsTest.revocationBeforeClusterVersion3IsRememberedOrInDoubt`, `BackupLedgerTest.tokenThatWasRevokedAndRemovedBeforeClusterVersion3ReturnsSuspended` |
 | [backlog-distance](bug-backlog-distance.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` |
 | [backup9/06](bug-backup9-06.md) | no bug: an upgrade step | `CommandsTest.restoreThatNamesNoSavedTenantsKeepsATokenRevokedBeforeClusterVersion3` |
 | [budgets11/01](bug-budgets11-01.md) | partly fixed | `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`, `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` (fails) |
@@ -115,7 +115,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [loss9/02](bug-loss9-02.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `AvailabilityTest.groupsRecoverFromACrashBesideARunningNodeWithAnExpiredCertificate`, `AvailabilityTest.groupsRecoverFromARebootBesideARunningNodeWithAnExpiredCertificate` (fails) |
 | [missed-thefts](bug-missed-thefts.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `DetectorExamplesTest.clockChangeDoesNotSilentlyHideALoss` |
 | [operator2/04](bug-operator2-04.md) | fixed | `PeerLinkTest.nodeOfAReplacedAuthorityReceivesEpochOnlyWithAPinnedCertificate` |
-| [operator2/09](bug-operator2-09.md) (D17) | partly fixed | `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`, `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails) |
+| [operator2/09](bug-operator2-09.md) (D17) | fixed by the [ledger](restore-ledger.md) | `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey`, `BackupLedgerTest`, `RESTORE_APPLIES_LEDGER` |
 | [operator5/06](bug-operator5-06.md) | no bug: an upgrade step | `BackupRacesTest.restoreOfABackupWithNoTimeContinuesFromTheClocks` |
 | [pending-upgrade-engine](bug-pending-upgrade-engine.md) | not reproduced | None |
 | [replication3/06](bug-replication3-06.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `AvailabilityTest.catalogOfSixProcessesInUnevenZonesResumesWithoutAVoter`, `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` (fails) |
