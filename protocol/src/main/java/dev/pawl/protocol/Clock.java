@@ -2,6 +2,12 @@ package dev.pawl.protocol;
 
 /** The source of time, which the simulator replaces. */
 public interface Clock {
+  /** Times that differ by at most this much count as equal, and a larger step is a jump. */
+  long MAX_STEP_MILLIS = 5_000;
+
+  /** A jump that ends this near a peer's time may be a correction. */
+  long MAX_PEER_ERROR_MILLIS = 60_000;
+
   /** Returns a time for timeouts, which never decreases and has no fixed origin. */
   long getMonotonicNanos();
 
@@ -24,11 +30,8 @@ public interface Clock {
   /** Reports a peer's {@link #getEpochMillis} and its positive {@link #getIgnoredJumpMillis}. */
   default void onPeerJump(long epochMillis, long ignoredJumpMillis) {}
 
-  /** Ends {@link #isProvisional}, once the peers' clocks have been reported. */
+  /** Ends {@link #isProvisional}, once a majority has this node's time. */
   default void confirmTime() {}
-
-  /** Reports a time that {@link #getEpochMillis} has returned on another node. */
-  default void onPeerTime(long epochMillis) {}
 
   /**
    * Returns the CPU time of the calling thread. By default, as in a simulation, work takes none.

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  *     time out and none is applied
  * @param epochMillis see {@link Clock#getEpochMillis}
  * @param ignoredJumpMillis see {@link Clock#getIgnoredJumpMillis}
+ * @param isTimeProvisional see {@link Clock#isProvisional}
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -84,7 +85,8 @@ public record NodeStatus(
     int historyCopyCount,
     List<Integer> stuckGroupIds,
     long epochMillis,
-    long ignoredJumpMillis) {
+    long ignoredJumpMillis,
+    boolean isTimeProvisional) {
   public static final long NO_CLUSTER = 0;
 
   public ProcessSample toProcessSample() {

@@ -103,7 +103,6 @@ final class Peers {
     Peer peer = get(senderId);
     peer.isConnected = true;
     peer.frameAgeNanos = ageNanos;
-    clock.onPeerTime(frame.epochMillis());
     peer.hasSentClock = true;
     peer.clockReadAtMillis = getMonotonicMillis();
     peer.clockVotedAtNanos = scheduler.getNowNanos();

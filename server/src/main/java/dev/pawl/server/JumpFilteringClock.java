@@ -8,18 +8,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows a forward jump of the wall clock only once an operator or a peer has confirmed it, and
+ * Follows a forward jump of the wall clock only once an operator or its peers have confirmed it, and
  * counts on the monotonic clock until then. Recorded time never decreases, so following a wrong
  * jump could not be undone, whereas ignoring a right one can. Thread-safe.
  */
 public final class JumpFilteringClock implements Clock {
   /** For this long after a backward jump, its correction is no forward jump. */
   static final long CORRECTION_MILLIS = TimeUnit.MINUTES.toMillis(10);
-
-  /** Exceeds the time in which a rebooted peer learns that its cluster ignores a jump. */
-  static final long PEER_CONFIRMATION_MILLIS = 15_000;
-
-  private static final long MAX_CONFIRMATION_GAP_MILLIS = 3_000;
 
   /**
    * What a later process needs to continue the time, if the machine has not rebooted.
@@ -30,8 +25,6 @@ public final class JumpFilteringClock implements Clock {
   public record Anchor(long offsetMillis, long suspendedMillis) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(JumpFilteringClock.class);
-  private static final long MAX_STEP_MILLIS = 5_000;
-  private static final long MAX_PEER_ERROR_MILLIS = 60_000;
   private static final long TOLERANCE_MILLIS = 100;
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
@@ -51,10 +44,6 @@ public final class JumpFilteringClock implements Clock {
   private volatile Offsets offsets;
   private volatile boolean isProvisional;
   private long suspendedMillis;
-
-  // The monotonic times of the first and the last in a series of peers' confirmations.
-  private long firstConfirmationMillis;
-  private @Nullable Long lastConfirmationMillis;
 
   /**
    * {@code suspendedMillisSource} gives the total time in which the monotonic clock stood still.
@@ -142,31 +131,8 @@ public final class JumpFilteringClock implements Clock {
     }
   }
 
-  /** A jump from behind a peer's time to near it is a correction. */
-  @Override
-  public void onPeerTime(long epochMillis) {
-    // The peer may still ignore a correction of its own, so its time need only be near.
-    if (offsets.isAhead()
-        && epochMillis - getEpochMillis() > MAX_STEP_MILLIS
-        && isNearWallClock(epochMillis)) {
-      addConfirmation();
-    }
-  }
-
   private boolean isNearWallClock(long epochMillis) {
     return Math.abs(source.getEpochMillis() - epochMillis) <= MAX_PEER_ERROR_MILLIS;
-  }
-
-  private synchronized void addConfirmation() {
-    long nowMillis = getMonotonicMillis();
-    if (lastConfirmationMillis == null
-        || nowMillis - lastConfirmationMillis > MAX_CONFIRMATION_GAP_MILLIS) {
-      firstConfirmationMillis = nowMillis;
-    }
-    lastConfirmationMillis = nowMillis;
-    if (nowMillis - firstConfirmationMillis >= PEER_CONFIRMATION_MILLIS) {
-      acceptJump();
-    }
   }
 
   private synchronized void updateOffsets() {
@@ -178,7 +144,7 @@ public final class JumpFilteringClock implements Clock {
     if (observedMillis - acceptedMillis > MAX_STEP_MILLIS) {
       if (isNewJump || !offsets.isAhead()) {
         LOG.warn(
-            "The clock has jumped {} ms ahead. This node ignores that until 'pawl cluster accept-time', or until a peer has that time",
+            "The clock has jumped {} ms ahead. This node ignores that until 'pawl cluster accept-time', or until its peers have that time",
             observedMillis - acceptedMillis);
       }
       offsets = new Offsets(acceptedMillis, observedMillis, NO_DEADLINE);

@@ -34,38 +34,6 @@ class JumpFilteringClockTest implements Clock {
   }
 
   @Test
-  void followsAJumpOnlyIfItWasBehindAPeer() {
-    errorMillis = 40_000;
-    assertThat(measureErrorMillis()).isZero();
-    reportPeerError(4_000);
-    assertThat(measureErrorMillis()).isZero();
-
-    reportPeerError(20_000);
-
-    assertThat(measureErrorMillis()).isEqualTo(40_000);
-  }
-
-  @Test
-  void peerThatIsSlightlyAheadConfirmsNoLargeJump() {
-    errorMillis = DAY_MILLIS;
-    assertThat(measureErrorMillis()).isZero();
-
-    reportPeerError(7_000);
-
-    assertThat(measureErrorMillis()).isZero();
-  }
-
-  @Test
-  void peerThatIsFarAheadConfirmsNoSmallerJump() {
-    errorMillis = DAY_MILLIS;
-    assertThat(measureErrorMillis()).isZero();
-
-    reportPeerError(30 * DAY_MILLIS);
-
-    assertThat(measureErrorMillis()).isZero();
-  }
-
-  @Test
   void followsALastingJumpOnlyOnceItIsAccepted() {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
@@ -77,16 +45,6 @@ class JumpFilteringClockTest implements Clock {
 
     assertThat(measureErrorMillis()).isEqualTo(DAY_MILLIS);
     assertThat(clock.getIgnoredJumpMillis()).isZero();
-  }
-
-  @Test
-  void peersThatAreAheadBrieflyConfirmNoJump() {
-    errorMillis = DAY_MILLIS;
-    for (int rebootCount = 0; rebootCount < 5; rebootCount++) {
-      assertThat(measureErrorMillis()).isZero();
-      clock.onPeerTime(getEpochMillis());
-      elapsedMillis += 10_000;
-    }
   }
 
   @Test
@@ -142,13 +100,6 @@ class JumpFilteringClockTest implements Clock {
     assertThat(recordedMillis)
         .as("time before the correction")
         .isLessThanOrEqualTo(clock.getEpochMillis());
-  }
-
-  private void reportPeerError(long peerErrorMillis) {
-    for (long millis = 0; millis <= JumpFilteringClock.PEER_CONFIRMATION_MILLIS; millis += 1_000) {
-      elapsedMillis += 1_000;
-      clock.onPeerTime(START_MILLIS + elapsedMillis + peerErrorMillis);
-    }
   }
 
   private long measureErrorMillis() {

@@ -216,7 +216,8 @@ public final class StatusService {
         getGroupIds(replicas, ReplicaStatus::isCopyingHistory).size(),
         getGroupIds(replicas, ReplicaStatus::isStuck),
         clock.getEpochMillis(),
-        clock.getIgnoredJumpMillis());
+        clock.getIgnoredJumpMillis(),
+        clock.isProvisional());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -187,8 +187,8 @@ final class NodeProcess implements NodeEnvironment, Clock {
   }
 
   @Override
-  public void onPeerTime(long epochMillis) {
-    machine.getWallClock().onPeerTime(epochMillis);
+  public void acceptJump() {
+    machine.getWallClock().acceptJump();
   }
 
   @Override
