@@ -56,7 +56,10 @@ final class IdempotentSource extends Source {
     int submittedCount = 0;
     int partition = sender.getPartitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
     var claim = new ClaimIdempotencyKey(streamId, Sources.getEphemeralId(idempotencyKey), digest);
+    RefusalReporter reporter = new RefusalReporter(client, streamId);
+    CompletableFuture<Boolean> submission = new CompletableFuture<>();
     try {
+      reporter.reportWhilePending(submission);
       collectEpochs(sender.getEpochs()::findOrFetch, 0);
       if (PawlClient.await(client.call(partition, claim, getRemainingTimeout())).isRepeat()) {
         collectEpochs(
@@ -74,8 +77,10 @@ final class IdempotentSource extends Source {
       }
     } catch (PawlException e) {
       callback.rejectUnsent(submittedCount, e);
+    } finally {
+      submission.complete(true);
     }
-    return callback.getFuture();
+    return reporter.reportFailedMessages(callback.getFuture());
   }
 
   @Override

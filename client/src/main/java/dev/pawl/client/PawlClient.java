@@ -173,6 +173,10 @@ public final class PawlClient implements AutoCloseable {
     return binding.isSuperseded();
   }
 
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
   /** Returns the routing table that this client last fetched. */
   public Routing getRouting() {
     return router.getRouting();

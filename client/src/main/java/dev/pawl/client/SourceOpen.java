@@ -64,9 +64,13 @@ record SourceOpen(PawlClient client, int streamId, long sourceId, @Nullable Stri
 
   private <R> CompletableFuture<Opened<R>> open(
       PartitionOpen<R> request, ToLongFunction<R> replyEpoch) {
-    return client
-        .call(EPOCH_PARTITION, new GetSourceEpoch())
-        .thenCompose(issued -> attemptOpen(request, replyEpoch, issued.elapsedMillis(), 1));
+    CompletableFuture<Opened<R>> opened =
+        client
+            .call(EPOCH_PARTITION, new GetSourceEpoch())
+            .thenCompose(issued -> attemptOpen(request, replyEpoch, issued.elapsedMillis(), 1));
+    RefusalReporter reporter = new RefusalReporter(client, streamId);
+    reporter.reportWhilePending(opened);
+    return reporter.reportFailure(opened);
   }
 
   private <R> CompletableFuture<Opened<R>> attemptOpen(

@@ -2,6 +2,7 @@ package dev.pawl.engine;
 
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.leader.LoopServices;
+import dev.pawl.engine.leader.RefusalNotices;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.protocol.ClientSession;
@@ -11,6 +12,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.replication.Replica;
@@ -19,6 +21,7 @@ import dev.pawl.sandbox.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -68,6 +71,17 @@ public final class Engine implements StateMachine.Factory {
     forEachLeader(Leader::runArrivedMessages);
     loop.directory().setDefinitions(definitions);
     forEachLeader(Leader::onDefinitionsChanged);
+  }
+
+  /** See {@link RefusalNotices#setReporter}. */
+  public void setRefusalReporter(IntConsumer reporter) {
+    loop.notices().setReporter(reporter);
+  }
+
+  public void holdTimers(HoldTimers notice) {
+    loop.scheduler().readClock();
+    loop.notices().addHolds(notice.scopes(), loop.scheduler().getNowNanos());
+    forEachLeader(leader -> leader.onRefusalNotice(notice));
   }
 
   /** Returns whether frames for the partition should wait; see {@link Replica#isCongested}. */

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
+import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
+import dev.pawl.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -107,6 +112,67 @@ class TimeTest {
     assertThat(fixture.readOutputs()).containsExactly("timer1");
     assertThat(fixture.replica.log.stream().anyMatch(TimeTest::hasOutageRecord))
         .isEqualTo(clusterVersion == 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "1, 0, true", "1, 1, true", "1, 2, false", "2, 0, false"})
+  void noticeHoldsOnlyTheTimersInItsScope(int tenantId, int streamId, boolean isHeld) {
+    fixture.send(1, "k", "timer 1 100");
+
+    fixture.engine.holdTimers(new HoldTimers(List.of(new RefusalScope(tenantId, streamId))));
+
+    fixture.runFor(10_900);
+    assertThat(fixture.readOutputs()).hasSize(isHeld ? 0 : 1);
+    fixture.runFor(200);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
+  @Test
+  void noticeForAStreamOutlastsARestartBeforeItsTimerIsDue() {
+    fixture.send(1, "k", REPORT);
+    fixture.engine.holdTimers(new HoldTimers(List.of(new RefusalScope(1, 1))));
+    fixture.runFor(100);
+
+    fixture.restart();
+
+    fixture.runFor(10_000);
+    assertThat(fixture.readOutputs()).isEmpty();
+  }
+
+  @Test
+  void refusalDuringAHandoverIsReportedSinceItCannotBeLogged() {
+    List<Integer> reportedStreamIds = new ArrayList<>();
+    fixture.engine.setRefusalReporter(reportedStreamIds::add);
+    fixture.send(1, "k", REPORT);
+    fixture.replica.hasCapacity = false;
+    long requestId = fixture.submit(1, "k", REPORT);
+    fixture.runTurns(1);
+
+    fixture.replica.isHandingOver = true;
+    fixture.runFor(30_000);
+
+    assertThat(fixture.isAnswered(requestId)).isTrue();
+    assertThat(reportedStreamIds).containsExactly(1);
+  }
+
+  /** The hold that would prevent it could keep the timers that free the quota from ever firing. */
+  @Test
+  @ExpectedFailure(value = "forwarded-silence", message = "alerts of the later stage")
+  void forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert() {
+    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
+    fixture.send(1, "k", "size 1; send next k " + REPORT);
+    fixture.runFor(100);
+    var limits = List.of(new Quotas.Limit(Quotas.Kind.INSTANCE_COUNT, 2));
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(limits)));
+    assertThat(fixture.send(1, "k", "send next new-key size 1")).isEqualTo("APPLIED");
+
+    for (int second = 0; second < 8; second++) {
+      assertThat(fixture.send(1, "k", "send next k " + REPORT)).isEqualTo("APPLIED");
+      fixture.runFor(1_000);
+    }
+
+    var read = new ReadOutputs(FakeCatalog.NEXT_STREAM_ID, null, PartitionRequest.STORED_CURSOR, 0);
+    assertThat(fixture.call(read).outputs()).as("alerts of the later stage").isEmpty();
   }
 
   @ParameterizedTest

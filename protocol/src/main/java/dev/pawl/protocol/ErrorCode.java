@@ -44,5 +44,10 @@ public enum ErrorCode {
   /** A replay reached history that is damaged on the leader's disk. State is not affected. */
   HISTORY_DAMAGED,
   /** The key's sequences around this one are no longer known, so the message was not applied. */
-  SEQUENCE_EXPIRED
+  SEQUENCE_EXPIRED;
+
+  /** Returns whether the same messages may apply when they are sent again. */
+  public boolean isTemporary() {
+    return this == QUOTA_EXCEEDED || this == UNAVAILABLE || this == OUTCOME_UNKNOWN;
+  }
 }

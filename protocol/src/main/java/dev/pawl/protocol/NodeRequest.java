@@ -221,4 +221,23 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   /** Passes an {@link AcceptTime} to a node that has reported a jump, and so understands it. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record AcceptClockJump() implements NodeRequest<Done> {}
+
+  /**
+   * Says that a refusal keeps the caller's messages from partitions that have not seen it. The node
+   * then sends {@link HoldTimers}.
+   *
+   * @param streamId or {@link PartitionRequest#ALL_STREAMS}, for all that the token reaches
+   */
+  @Operation(roles = SEND, effect = IDEMPOTENT)
+  record ReportRefusal(int streamId) implements NodeRequest<Done> {}
+
+  /** Has a peer's partitions hold timers, as if each had refused a message of those streams. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record HoldTimers(List<RefusalScope> scopes) implements NodeRequest<Done> {
+    /** A node names a scope at most this often. */
+    public static final long INTERVAL_MILLIS = 1_000;
+  }
+
+  /** One stream or, with {@link PartitionRequest#ALL_STREAMS}, those of one tenant or of all. */
+  record RefusalScope(int tenantId, int streamId) {}
 }

@@ -8,8 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows a forward jump of the wall clock only once an operator or its peers have confirmed it, and
- * counts on the monotonic clock until then. Recorded time never decreases, so following a wrong
+ * Follows a forward jump of the wall clock only once an operator or its peers have confirmed it,
+ * and counts on the monotonic clock until then. Recorded time never decreases, so following a wrong
  * jump could not be undone, whereas ignoring a right one can. Thread-safe.
  */
 public final class JumpFilteringClock implements Clock {

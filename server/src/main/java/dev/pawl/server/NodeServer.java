@@ -10,7 +10,9 @@ import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.Principal;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.WasmRuntime;
@@ -416,6 +418,11 @@ public final class NodeServer implements AutoCloseable {
     @Override
     public boolean isValid(Authentication authentication) {
       return node.isValid(authentication);
+    }
+
+    @Override
+    public void onSenderRefused(Principal sender) {
+      node.reportRefusal(sender, PartitionRequest.ALL_STREAMS);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.pawl.control.node;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
@@ -14,10 +12,12 @@ import dev.pawl.protocol.NodeRequest.AcceptedTime;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the nodes agreed on whether they follow a jump of their clocks, on the control loop. */
 public final class ClockService {
@@ -60,7 +60,7 @@ public final class ClockService {
 
   /** Polls the peers' clocks whenever this node's time is provisional, or it ignores a jump. */
   public void start() {
-    if (identities.getStoredClusterId() == NodeStatus.NO_CLUSTER) {
+    if (identities.findIdentity() == null) {
       timers.schedule(STARTUP_POLL_INTERVAL_MILLIS, this::start);
     } else {
       startupEndMillis = timers.getMonotonicMillis() + STARTUP_MILLIS;
@@ -69,16 +69,14 @@ public final class ClockService {
   }
 
   private void pollClocks() {
-    if (!clock.isProvisional() && clock.getIgnoredJumpMillis() == 0) {
+    var identity = identities.findIdentity();
+    if (identity == null || (!clock.isProvisional() && clock.getIgnoredJumpMillis() == 0)) {
       firstConfirmationMillis = null;
       timers.schedule(POLL_INTERVAL_MILLIS, this::pollClocks);
       return;
     }
     List<Integer> nodeIds =
-        identities.getIdentity().nodes().stream()
-            .map(NodeSpec::id)
-            .limit(MAX_POLLED_NODE_COUNT)
-            .toList();
+        identity.nodes().stream().map(NodeSpec::id).limit(MAX_POLLED_NODE_COUNT).toList();
     Set<Integer> pendingIds = new HashSet<>(nodeIds);
     List<Reading> readings = new ArrayList<>();
     for (int nodeId : nodeIds) {

@@ -22,6 +22,7 @@ public final class Timers {
     this.clock = clock;
   }
 
+  /** Any thread may call it. */
   public long getMonotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
   }

@@ -7,6 +7,7 @@ import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.replication.Replica;
@@ -106,6 +107,10 @@ public final class Leader {
   /** Handles a node's answer to forwarded messages. */
   public void onForwardAnswer(int nodeId, byte[] frame) {
     forwarder.onAnswer(nodeId, frame);
+  }
+
+  public void onRefusalNotice(HoldTimers notice) {
+    notice.scopes().forEach(scope -> outages.onNotice(scope.streamId()));
   }
 
   /** Runs the messages that have arrived and are waiting for more to share a chunk with. */

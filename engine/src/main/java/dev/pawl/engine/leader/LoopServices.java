@@ -25,6 +25,7 @@ public record LoopServices(
     ForwardBudget forwardBudget,
     NodeMemory memory,
     EngineMetrics metrics,
+    RefusalNotices notices,
     ForwardTransport transport) {
   public static LoopServices create(
       Clock clock,
@@ -49,6 +50,7 @@ public record LoopServices(
         new ForwardBudget(memoryBudgetBytes, config.memory().getOutboxBytes() / config.loopCount()),
         config.memory(),
         metrics,
+        new RefusalNotices(),
         transport);
   }
 

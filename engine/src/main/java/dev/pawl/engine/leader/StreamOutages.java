@@ -1,6 +1,8 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.state.OutageNotes;
+import dev.pawl.engine.state.Resource;
+import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.StoredQuota;
 import java.util.EnumSet;
 import java.util.Map;
@@ -74,6 +76,39 @@ final class StreamOutages {
     if (entry.holdEndNanos < getNowNanos() + REFUSAL_HOLD_NANOS) {
       extendHold(entry, REFUSAL_HOLD_NANOS + HOLD_STEP_NANOS);
     }
+    if (leader.replica().isHandingOver()) {
+      // The log takes no note now, so the successor learns of the refusal from its own node.
+      leader.loop().notices().reportRefusal(stream);
+    }
+  }
+
+  /**
+   * Logs the hold of a stream that a notice names, if it has timers here. A notice for a whole
+   * tenant would cost a record for each of its streams, so it is logged only for a due timer.
+   */
+  void onNotice(int streamId) {
+    StreamState state = leader.state().getStreams().find(streamId);
+    ActiveStream stream =
+        state == null || state.getUsage().get(Resource.TIMERS) == 0
+            ? null
+            : leader.loop().directory().find(streamId);
+    if (stream != null) {
+      applyNotices(stream);
+    }
+  }
+
+  private void applyNotices(ActiveStream stream) {
+    long remainingNanos = leader.loop().notices().getRemainingNanos(stream, getNowNanos());
+    if (remainingNanos == 0) {
+      return;
+    }
+    Entry entry = editEntry(stream.id());
+    entry.reachedQuotas.addAll(quotas.getReachedInstanceQuotas(stream.tenant()));
+    long endNanos = getNowNanos() + remainingNanos;
+    // With many notifying nodes, the hold still rises in steps. The last one waits until it counts.
+    if (entry.holdEndNanos <= Math.max(getNowNanos(), endNanos - HOLD_STEP_NANOS)) {
+      extendHold(entry, remainingNanos);
+    }
   }
 
   /**
@@ -120,6 +155,7 @@ final class StreamOutages {
 
   /** Returns whether the stream's timers wait for retried messages. */
   boolean isHolding(ActiveStream stream) {
+    applyNotices(stream);
     Entry entry = entriesByStreamId.get(stream.id());
     return (entry != null && getNowNanos() < entry.holdEndNanos) || isRestoreRecent(stream);
   }

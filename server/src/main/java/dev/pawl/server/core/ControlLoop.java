@@ -24,6 +24,7 @@ import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.MembershipCheck;
 import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.OverrideStore;
+import dev.pawl.control.node.RefusalNotifier;
 import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.node.ReportRoutes;
 import dev.pawl.control.node.Reporter;
@@ -49,9 +50,11 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaHost;
@@ -90,6 +93,7 @@ final class ControlLoop implements NodeLoop {
   private final MembershipCheck membershipCheck;
   private final DiskMarks diskMarks;
   private final ClockService clockService;
+  private final RefusalNotifier refusals;
   private final NodeRequestRouter nodeRequests;
   private final ModuleValidator validator;
   private final ReportRoutes reportRoutes;
@@ -173,10 +177,16 @@ final class ControlLoop implements NodeLoop {
             environment.hasQuarantinedData(),
             settings.control().maxClusterVersion());
     clockService = new ClockService(identities, catalogCopy, peers, timers, environment.getClock());
+    refusals =
+        new RefusalNotifier(
+            catalogCopy::getCatalog, this::broadcastNotice, timers, resources.executor());
+    partitionLoops.setRefusalReporter(
+        streamId -> refusals.reportRefusal(Principal.OPERATOR, streamId));
     nodeRequests =
         new NodeRequestRouter(
             environment,
-            partitionLoops.getStageLatencies(),
+            partitionLoops,
+            refusals,
             identities,
             new AddressProposals(identities, formation),
             catalogCopy,
@@ -259,6 +269,10 @@ final class ControlLoop implements NodeLoop {
     return catalogCopy;
   }
 
+  RefusalNotifier getRefusalNotifier() {
+    return refusals;
+  }
+
   EpochFence getFence() {
     return fence;
   }
@@ -338,6 +352,13 @@ final class ControlLoop implements NodeLoop {
   @Override
   public void close() {
     host.close();
+  }
+
+  /** A node of release 0.2.0 refuses the call as malformed, which changes nothing. */
+  private void broadcastNotice(HoldTimers notice) {
+    List<Integer> nodeIds =
+        catalogCopy.getCatalog().getNodes().stream().map(NodeRow::getId).toList();
+    peers.callAll(nodeIds, notice, HoldTimers.INTERVAL_MILLIS, _ -> {});
   }
 
   private void onCatalogRequest(

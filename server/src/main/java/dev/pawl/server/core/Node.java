@@ -261,6 +261,11 @@ public final class Node {
     return isCaughtUp;
   }
 
+  /** See {@link dev.pawl.control.node.RefusalNotifier#reportRefusal}. */
+  public void reportRefusal(Principal sender, int streamId) {
+    controlLoop.getRefusalNotifier().reportRefusal(sender, streamId);
+  }
+
   /** Returns the index of the loop that handles frames with {@code groupId}, valid or not. */
   public int getLoopIndex(int groupId) {
     return Loops.getLoopIndex(groupId, partitionLoops.getLoopCount());

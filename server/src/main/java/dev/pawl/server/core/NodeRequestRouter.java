@@ -7,6 +7,7 @@ import dev.pawl.control.node.ClockService;
 import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.OverrideService;
+import dev.pawl.control.node.RefusalNotifier;
 import dev.pawl.control.node.StatusService;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
@@ -24,6 +25,7 @@ import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.GetTraffic;
 import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.PreloadModule;
@@ -31,6 +33,7 @@ import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
+import dev.pawl.protocol.NodeRequest.ReportRefusal;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
@@ -49,11 +52,13 @@ final class NodeRequestRouter {
   private final ClockService clockService;
   private final OverrideService overrideService;
   private final TrafficReader trafficReader;
-  private final StageLatencies stageLatencies;
+  private final PartitionLoopSet partitionLoops;
+  private final RefusalNotifier refusals;
 
   NodeRequestRouter(
       NodeEnvironment environment,
-      StageLatencies stageLatencies,
+      PartitionLoopSet partitionLoops,
+      RefusalNotifier refusals,
       IdentityStore identities,
       AddressProposals addressProposals,
       CatalogCopy catalogCopy,
@@ -66,7 +71,8 @@ final class NodeRequestRouter {
       OverrideService overrideService,
       TrafficReader trafficReader) {
     this.environment = environment;
-    this.stageLatencies = stageLatencies;
+    this.partitionLoops = partitionLoops;
+    this.refusals = refusals;
     this.identities = identities;
     this.addressProposals = addressProposals;
     this.catalogCopy = catalogCopy;
@@ -86,6 +92,7 @@ final class NodeRequestRouter {
         || request instanceof ReadCatalog
         || request instanceof ReadCatalogBinary
         || request instanceof AcceptClockJump
+        || request instanceof HoldTimers
         || request instanceof PreloadModule) {
       requirePeer(responder);
     }
@@ -117,7 +124,9 @@ final class NodeRequestRouter {
                   .definition());
       case GetMachineCounters _ ->
           responder.reply(
-              environment.getMachineCounters().withStages(stageLatencies.getHistograms()));
+              environment
+                  .getMachineCounters()
+                  .withStages(partitionLoops.getStageLatencies().getHistograms()));
       case GetTraffic _ ->
           responder.reply(trafficReader.readTraffic(catalogCopy.getCatalog(), principal));
       case AwaitCatalog(long version) -> catalogSource.awaitCatalog(responder, version);
@@ -130,6 +139,14 @@ final class NodeRequestRouter {
       case AcceptTime _ -> runIfTokenIsCurrent(responder, () -> clockService.acceptTime(responder));
       case AcceptClockJump _ -> {
         environment.getClock().acceptJump();
+        responder.reply(new Done());
+      }
+      case ReportRefusal(int streamId) -> {
+        refusals.reportRefusal(principal, streamId);
+        responder.reply(new Done());
+      }
+      case HoldTimers notice -> {
+        partitionLoops.holdTimers(notice);
         responder.reply(new Done());
       }
       case GetNodeStatus _ -> statusService.getNodeStatus(responder);

@@ -115,6 +115,10 @@ final class PartitionLoop implements NodeLoop {
     return host;
   }
 
+  Engine getEngine() {
+    return engine;
+  }
+
   Reconciler getReconciler() {
     return reconciler;
   }

@@ -6,12 +6,14 @@ import dev.pawl.control.node.Reconciler;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** A node's partition loops, as other threads reach them. */
 final class PartitionLoopSet implements PartitionLoops {
@@ -41,6 +43,15 @@ final class PartitionLoopSet implements PartitionLoops {
 
   void publishCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
     loops.forEach(loop -> loop.post(() -> loop.onCatalog(catalog, isCurrent, isInitialBoot)));
+  }
+
+  /** Call it before the loops run. */
+  void setRefusalReporter(IntConsumer reporter) {
+    loops.forEach(loop -> loop.getEngine().setRefusalReporter(reporter));
+  }
+
+  void holdTimers(HoldTimers notice) {
+    loops.forEach(loop -> loop.post(() -> loop.getEngine().holdTimers(notice)));
   }
 
   /** Queues a client frame for the loop of its partition. */

@@ -78,7 +78,7 @@ final class Api {
     OutputEndpoints outputs = new OutputEndpoints(pools);
     routes =
         List.of(
-            Route.of("POST", "/v1/messages", bindClient(SendEndpoint::sendToStreams))
+            Route.of("POST", "/v1/messages", bindSend(SendEndpoint::sendToStreams))
                 .withInputs(BODY),
             Route.of("POST", "/v1/stream-ids", bindClient(SendEndpoint::findStreamIds))
                 .withInputs(BODY)
@@ -86,7 +86,7 @@ final class Api {
             Route.of(
                     "POST",
                     STREAM + "/messages",
-                    bindClient(SendEndpoint::sendMessages),
+                    bindSend(SendEndpoint::sendMessages),
                     "key_field",
                     "sequence_field",
                     "sequence_epoch_field")
@@ -498,6 +498,23 @@ final class Api {
         handler.handle(exchange, new TokenClient(gateway, node, authenticate(exchange)));
   }
 
+  /** No partition sees a send that this node refuses, so the node has their timers held. */
+  private Route.Handler bindSend(ClientHandler handler) {
+    return exchange -> {
+      Authentication authentication = checkToken(exchange);
+      TokenClient client = new TokenClient(gateway, node, authentication);
+      try {
+        exchange.admit(authentication.principal());
+        handler.handle(exchange, client);
+      } catch (PawlException e) {
+        if (e.getCode().isTemporary()) {
+          client.reportRefusal(exchange);
+        }
+        throw e;
+      }
+    };
+  }
+
   private Route.Handler bindAdmin(AdminHandler handler) {
     return bindAdmin(handler, 0);
   }
@@ -555,8 +572,13 @@ final class Api {
 
   /** Checks the request's token, and admits the request within its tenant's share. */
   private Authentication authenticate(Exchange exchange) throws IOException {
-    Authentication authentication = PawlClient.await(node.authenticate(getBearerToken(exchange)));
+    Authentication authentication = checkToken(exchange);
     exchange.admit(authentication.principal());
+    return authentication;
+  }
+
+  private Authentication checkToken(Exchange exchange) {
+    Authentication authentication = PawlClient.await(node.authenticate(getBearerToken(exchange)));
     exchange.setTokenCheck(() -> node.isValid(authentication));
     return authentication;
   }

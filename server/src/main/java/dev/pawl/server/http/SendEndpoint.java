@@ -21,10 +21,13 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -117,6 +120,9 @@ final class SendEndpoint {
     }
     Target target = new Target(tenant, stream, streamId, null);
     results = results.stream().map(result -> target.confirmResult(result, client)).toList();
+    if (haveSequences(rows)) {
+      reportRepeatedStreams(client, Collections.nCopies(results.size(), target), results);
+    }
     exchange.respond(createResponse(results, idempotencyKey != null || haveSequences(rows)));
   }
 
@@ -147,7 +153,33 @@ final class SendEndpoint {
               ? target.confirmResult(sent.next(), client)
               : new SendResult(SendStatus.REJECTED, target.refusal()));
     }
+    if (haveSequences(rows)) {
+      reportRepeatedStreams(client, targets, results);
+    }
     exchange.respond(createResponse(results, haveSequences(rows)));
+  }
+
+  /**
+   * A sender repeats a partly refused batch as a whole, so the partitions that took their part see
+   * only duplicates. Their timers must wait too, but not for another tenant's refusal.
+   */
+  private static void reportRepeatedStreams(
+      TokenClient client, List<Target> targets, List<SendResult> results) {
+    Set<String> refusedTenants = new HashSet<>();
+    for (int index = 0; index < results.size(); index++) {
+      Failure failure = results.get(index).failure();
+      if (failure != null && failure.code().isTemporary()) {
+        refusedTenants.add(targets.get(index).tenant());
+      }
+    }
+    if (!refusedTenants.isEmpty()) {
+      IntStream.range(0, results.size())
+          .filter(index -> results.get(index).failure() == null)
+          .mapToObj(targets::get)
+          .filter(target -> refusedTenants.contains(target.tenant()))
+          .distinct()
+          .forEach(target -> client.reportRefusal(target.tenant(), target.stream()));
+    }
   }
 
   /** Answers with the id of each stream that the body names, or 0 if there is none. */
@@ -213,6 +245,9 @@ final class SendEndpoint {
     } catch (PawlException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.PERMISSION_DENIED) {
         throw new PawlException(e.getCode(), location + ": " + e.toFailure().message());
+      }
+      if (e.getCode().isTemporary()) {
+        client.reportRefusal(tenant, stream);
       }
       return new Target(tenant, stream, 0, e.toFailure());
     }

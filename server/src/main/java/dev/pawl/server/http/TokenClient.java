@@ -6,6 +6,7 @@ import dev.pawl.client.OutputWatcher;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
@@ -123,6 +124,26 @@ final class TokenClient implements Delegation {
       return findSendStreamId(tenant, stream) != streamId;
     } catch (PawlException e) {
       return e.getCode() == ErrorCode.UNAVAILABLE;
+    }
+  }
+
+  /** Holds the timers of a stream, if it exists and the token may send to it. */
+  void reportRefusal(String tenant, String stream) {
+    StreamDefinition found = node.getCatalog().findStream(tenant, stream);
+    if (found != null) {
+      node.reportRefusal(authentication.principal(), found.id());
+    }
+  }
+
+  /**
+   * Holds the timers of the stream in the request's path, or else of all that the token reaches.
+   */
+  void reportRefusal(Exchange exchange) {
+    String stream = exchange.findPathParameter("stream");
+    if (stream == null) {
+      node.reportRefusal(authentication.principal(), PartitionRequest.ALL_STREAMS);
+    } else {
+      reportRefusal(exchange.getPathParameter("tenant"), stream);
     }
   }
 

@@ -9,7 +9,14 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.NodeRequest.ReportRefusal;
+import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
@@ -38,6 +45,9 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private static final int PING_BYTES = encodePing(PING_REQUEST_ID).length;
   private static final int HEARTBEAT_INTERVAL_MILLIS = 200;
   private static final int POOL_RETRY_MILLIS = 10;
+
+  /** Bounds the decoding of a refused call. */
+  private static final int MAX_SENDER_CALL_BYTES = 4 << 10;
 
   /** What a queued frame costs besides its bytes, so that small frames are bounded too. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
@@ -78,6 +88,10 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private boolean isPaused;
   private boolean isRetryScheduled;
   private int retryCount;
+
+  /** For how long the next frame has waited for room. */
+  private long pausedMillis;
+
   private long arrivingFrameNumber;
   private long nextHeartbeatNanos;
   private long partialFrameBytes;
@@ -167,6 +181,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
         && pools.frames().tryAcquire(tenantId, costBytes)) {
       partialFrameBytes = costBytes;
       admittedFrameCount++;
+      pausedMillis = 0;
       scheduleFrameCheck();
       return true;
     }
@@ -234,10 +249,29 @@ final class ClientConnection implements ClientSession, Connection.Listener {
         submitFrame(requireNonNull(session), frame);
         return;
       }
+      if (session != null && isOpen && isSendersCall(session.getPrincipal(), frame)) {
+        transport.getHandler().onSenderRefused(session.getPrincipal());
+      }
       calls.markAnswered(requestId);
       replies.addClientFrame(Frames.encodeFailure(requestId, Frames.getGroupId(frame), refusal));
     }
     releasePartialFrame();
+  }
+
+  /** Returns whether messages wait for the call in {@code frame}. */
+  private static boolean isSendersCall(Principal principal, byte[] frame) {
+    if (frame.length > MAX_SENDER_CALL_BYTES) {
+      return false;
+    }
+    try {
+      return switch (Frames.decodeRequest(frame, principal).request()) {
+        case GetSourceEpoch _, ClaimIdempotencyKey _, OpenSource _, OpenMarks _, ReportRefusal _ ->
+            true;
+        default -> false;
+      };
+    } catch (MalformedDataException | PawlException _) {
+      return false;
+    }
   }
 
   private @Nullable ClientSession takeSession(byte[] frame) {
@@ -367,6 +401,11 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     isRetryScheduled = false;
     if (++retryCount % (HEARTBEAT_INTERVAL_MILLIS / POOL_RETRY_MILLIS) == 0 && isOpen) {
       sendPingReply(PING_REQUEST_ID);
+    }
+    pausedMillis += POOL_RETRY_MILLIS;
+    // One tenant's messages can fill a cluster-wide connection, and must not hold others' timers.
+    if (pausedMillis >= HoldTimers.INTERVAL_MILLIS && tenantId != Principal.ALL_TENANTS && isOpen) {
+      transport.getHandler().onSenderRefused(getPrincipal());
     }
     resumeReading();
   }

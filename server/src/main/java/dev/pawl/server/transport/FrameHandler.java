@@ -3,6 +3,7 @@ package dev.pawl.server.transport;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
+import dev.pawl.protocol.Principal;
 import dev.pawl.server.core.Authentication;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,9 @@ public interface FrameHandler {
   @Nullable Authentication findToken(String tokenId);
 
   void onClientFrame(ClientSession session, byte[] frame);
+
+  /** The transport has kept out messages of {@code sender}, to streams that it has not read. */
+  void onSenderRefused(Principal sender);
 
   void onPeerFrame(int loopIndex, int fromNodeId, long fromClusterId, byte[] frame);
 

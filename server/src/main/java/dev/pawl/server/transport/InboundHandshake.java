@@ -132,6 +132,7 @@ final class InboundHandshake implements Connection.Listener {
               .connections()
               .acquireOrRefuse(authentication.principal().tenantId(), 1);
       if (refusal != null) {
+        transport.getHandler().onSenderRefused(authentication.principal());
         refuseClient(requestId, refusal.toException());
         return;
       }

@@ -2,18 +2,18 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import java.util.HashMap;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.server.JumpFilteringClock;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The wall clocks of three machines jump ahead. */
 class ClockJumpTest {
@@ -177,7 +177,8 @@ class ClockJumpTest {
   }
 
   private void bootMachine(int nodeId) {
-    cluster.clocksByNode.put(nodeId, new JumpFilteringClock(new MachineClock(nodeId), () -> 0, null));
+    cluster.clocksByNode.put(
+        nodeId, new JumpFilteringClock(new MachineClock(nodeId), () -> 0, null));
     cluster.start(nodeId);
   }
 

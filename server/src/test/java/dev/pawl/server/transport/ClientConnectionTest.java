@@ -19,6 +19,9 @@ import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
+import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.server.config.Address;
@@ -33,10 +36,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientConnectionTest {
   private static final byte[] REQUEST = Frames.encodeCall(2, Frames.NO_GROUP, new GetRouting());
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Principal SENDER = new Principal(7, Principal.Role.SEND);
 
   private TestNode node;
   private Socket socket;
@@ -248,6 +254,52 @@ class ClientConnectionTest {
     stalledTasks.forEach(Runnable::run);
     assertThat(Polling.waitUntil(TIMEOUT, () -> node.clientFrames.size() == frameCount)).isTrue();
     writer.get();
+  }
+
+  @Test
+  void reportsOnlyTheRefusedCallsThatMessagesWaitFor() throws Exception {
+    node.principal = SENDER;
+    openSession();
+    fillPool(node.pools.calls());
+
+    writeFrame(Frames.encodeCall(3, Frames.NO_GROUP, new GetRouting()));
+    assertThat(Frames.decodeFailure(readFrame()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(node.refusedSenders).isEmpty();
+
+    writeFrame(Frames.encodeCall(4, 1, new GetSourceEpoch()));
+    assertThat(Frames.decodeFailure(readFrame()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(node.refusedSenders).containsExactly(SENDER);
+  }
+
+  @Test
+  void reportsARefusedConnection() throws Exception {
+    node.principal = SENDER;
+    fillPool(node.pools.connections());
+
+    writeHello(Frames.PROTOCOL_VERSION, TOKEN);
+
+    assertThat(Frames.getType(readFrame())).isEqualTo(Frames.FAILURE);
+    assertThat(node.refusedSenders).containsExactly(SENDER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAPausedConnectionUnlessItIsClusterWide(boolean isClusterWide) throws Exception {
+    node.principal = isClusterWide ? Principal.OPERATOR : SENDER;
+    openSession();
+    fillPool(node.pools.frames());
+
+    writeFrame(new byte[1 << 10]);
+
+    // A paused connection gets a heartbeat after every 200 ms of retries.
+    for (int heartbeatCount = 0; heartbeatCount < 6; heartbeatCount++) {
+      readFrame();
+    }
+    assertThat(node.refusedSenders.peek()).isEqualTo(isClusterWide ? null : SENDER);
+  }
+
+  private void fillPool(Pool pool) {
+    pool.charge(node.principal.tenantId(), pool.getCapacity());
   }
 
   private static Socket openSocket(Address address) throws IOException {

@@ -41,6 +41,8 @@ final class TestNode implements FrameHandler, AutoCloseable {
   final Pools pools = new HeapPlan(3L << 30, 2, 1 << 30).createPools(OpenFiles.readLimit());
   final Address address;
   final Transport transport;
+  final BlockingQueue<Principal> refusedSenders = new LinkedBlockingQueue<>();
+  volatile Principal principal = Principal.OPERATOR;
   volatile long clusterId;
   volatile List<Incarnation> incarnations = List.of();
   volatile List<String> fingerprints = List.of();
@@ -104,7 +106,7 @@ final class TestNode implements FrameHandler, AutoCloseable {
   @Override
   public CompletableFuture<Authentication> authenticate(String token) {
     return token.equals(TOKEN)
-        ? CompletableFuture.completedFuture(new Authentication(Principal.OPERATOR, "id"))
+        ? CompletableFuture.completedFuture(new Authentication(principal, "id"))
         : CompletableFuture.failedFuture(
             new PawlException(ErrorCode.UNAUTHENTICATED, "unknown token"));
   }
@@ -123,6 +125,11 @@ final class TestNode implements FrameHandler, AutoCloseable {
   public void onClientFrame(ClientSession session, byte[] frame) {
     loopExecutor.execute(() -> session.releaseFrame(frame));
     clientFrames.add(new ClientFrame(session, frame));
+  }
+
+  @Override
+  public void onSenderRefused(Principal sender) {
+    refusedSenders.add(sender);
   }
 
   @Override
