@@ -35,6 +35,7 @@ No cluster version is needed. A node of 0.2.0 answers either request with `INVAL
 
 `RefusalHoldTest` runs each kind of refusal on three processes, beside another tenant whose timers must fire. With `RefusalNotifier.reportRefusal` emptied, its six cases of holds fail.
 `TimeTest` has the scopes, the restart and the handover, `ClientConnectionTest` the transport's pools, and `RefusalNotifierTest` the rates. The simulator has no HTTP port and no pools, so it sends notices only in handovers.
+Seeds 1 to 200 pass, and `engine/02`, `engine/10`, `history/01` and `known/08` hold. Beside two nodes of 0.2.0, a new node refused 30 claims, and all three kept serving and logged no error.
 
 ## Cost
 
