@@ -65,7 +65,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients10/03](bug-clients10-03.md) | fixed | `SourcePositionsTest`, `RestoredBrokerTest`, `ReusedOffsetTest` |
 | [core2/07](bug-core2-07.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRebootsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` |
-| [core2/11](bug-core2-11.md) (D7) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure`, `SequenceReuseTest` |
+| [core2/11](bug-core2-11.md) (D7) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `AdministrationApiTest.afterAnErasureARetryIsADuplicateAndAHigherEpochApplies`, `SequenceReuseTest` |
 | [core8/01](bug-core8-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute`, `HistoryCopyWaitTest.outagesOfEachReplicaInTurnLoseNoInput` |
 | [core8/06](bug-core8-04.md) | partly fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
 | [core8/07](bug-core8-07.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages`, `SilenceAlertPropertyTest` |

@@ -45,3 +45,18 @@ Each of these planted bugs fails `ProvenRestartTest`, `RestartMarkerTest` or `Ma
 - The position is raised one sync late; the nonce is ignored; a copy shares the marker; the marker survives a reboot.
 
 The simulator tells a kill from a power loss, and has a fault that restores a stale marker with its disk. With proofs disabled, seeds 9, 13, 16 and 23 of the first 30 violated `MAJORITY_COMMITS`.
+
+## Open: stale-marker
+
+A model-run test lost acknowledged messages on three real processes. Node 3 is cut off. Node 1 starts on another machine from a copy of its disk, and waits for 3, until a plain `proceed-without 3`. Nodes 1 and 2 commit.
+Node 1 then returns to its first machine, disk and marker, while 2 is cut off instead of 3. Node 3 never answered the poll, so it still confirms the old lineage. Release 0.2.0 waits there. The model has no overrides.
+
+At that moment, nodes 1 and 3 hold exactly what they would if node 2 had died and node 1 had only crashed, which is the case that the marker exists to serve. So no rule of theirs can refuse it.
+
+| Option | Verdict |
+|---|---|
+| Distrust a marker whose process ended long ago | Narrows it, by a clock. Not built |
+| Refuse a plain override for a node that has changed machines | A node cannot tell that from a reboot, which is what the override is for. The disk could record the machine's id. Not tried |
+| Have the override remove the skipped voter for good | It is cut off, and so does not learn that either |
+
+`ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` is its expected failure.

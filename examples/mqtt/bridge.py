@@ -213,6 +213,7 @@ def connect_broker(reports, marker):
     def on_connect(client, _data, flags, reason_code, _properties):
         if reason_code.is_failure:
             exit_process(f"the broker refused the connection: {reason_code}")
+        client.user_data_set(flags.session_present)
         if not flags.session_present:
             print("the broker has no session, and so no earlier reports", file=sys.stderr)
         client.subscribe([("fleet/+/+", 1), (MARKER_TOPIC, 1)])
@@ -243,7 +244,9 @@ def copy_reports(client, reports, marker, spool):
         batch = [reports.get()]
         while len(batch) < MAX_BATCH_SIZE and batch[-1].payload != marker and not reports.empty():
             batch.append(reports.get())
-        deliver_reports([item for item in batch if item.topic != MARKER_TOPIC], spool, is_backlog)
+        # Each subscription makes the broker repeat retained reports, which a session has had already.
+        new_items = [item for item in batch if not (item.retain and client.user_data_get())]
+        deliver_reports([item for item in new_items if item.topic != MARKER_TOPIC], spool, is_backlog)
         is_backlog = is_backlog and batch[-1].payload != marker
         for report in batch:
             client.ack(report.mid, report.qos)

@@ -29,7 +29,7 @@ TENANTS = ("acme", "globex", "slow")
 
 def create_report(tenant, counter, **fields):
     payload = json.dumps({"counter": counter, **fields}).encode()
-    return SimpleNamespace(topic=f"fleet/{tenant}/bus", payload=payload, mid=object(), qos=1)
+    return SimpleNamespace(topic=f"fleet/{tenant}/bus", payload=payload, mid=object(), qos=1, retain=False)
 
 
 def list_rejected_reports(spool):
@@ -121,7 +121,7 @@ class RandomRun:
     def run_bridge(self, run_index):
         marker = b"marker %d" % run_index
         self.unacknowledged.append(
-            SimpleNamespace(topic=bridge.MARKER_TOPIC, payload=marker, mid=object(), qos=1)
+            SimpleNamespace(topic=bridge.MARKER_TOPIC, payload=marker, mid=object(), qos=1, retain=False)
         )
         self.undelivered = list(self.unacknowledged)
         with contextlib.suppress(BridgeExit):
@@ -268,15 +268,31 @@ class BrokerTest(unittest.TestCase):
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         return self.start_process(sys.executable, "-B", bridge.__file__, env=environment, **pipes)
 
-    def publish_report(self, tenant, counter):
+    def publish_report(self, tenant, counter, retain=False):
         report = create_report(tenant, counter)
-        paho.mqtt.publish.single(report.topic, report.payload, 1, hostname="127.0.0.1", port=self.port)
+        paho.mqtt.publish.single(report.topic, report.payload, 1, retain, hostname="127.0.0.1", port=self.port)
 
     def test_exits_unless_it_gets_qos_1(self):
         self.start_services(max_qos=0)
         output, errors = self.start_bridge().communicate(timeout=60)
         self.assertEqual(output, "")
         self.assertIn("need QoS 1", errors)
+
+    def test_retained_report_does_not_reach_a_namesake(self):
+        self.start_services(max_qos=1)
+        process = self.start_bridge()
+        self.assertEqual(process.stdout.readline(), "subscribed\n")
+        self.publish_report("acme", 1, retain=True)
+        self.wait_until(lambda: self.pawl.applied)
+        self.pawl.recreate_stream("acme/gps")
+        self.publish_report("acme", 2)
+        self.wait_until(lambda: len(self.pawl.applied) == 2)
+        process.kill()
+        process.wait()
+        self.assertEqual(self.start_bridge().stdout.readline(), "subscribed\n")
+        self.publish_report("acme", 3)
+        self.wait_until(lambda: (4, 0, 3) in self.pawl.applied)
+        self.assertEqual(list(self.pawl.applied), [(1, 0, 1), (4, 0, 2), (4, 0, 3)])
 
     def test_backlog_does_not_reach_a_namesake_or_wait_for_a_slow_stream(self):
         self.start_services(max_qos=1)

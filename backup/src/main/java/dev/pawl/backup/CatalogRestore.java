@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the tenants of a backup, with their tokens, streams and modules, and releases them. */
 final class CatalogRestore {
@@ -67,7 +68,7 @@ final class CatalogRestore {
   /** Whether to restore default quotas, and cluster-wide subscriptions and tokens. */
   private boolean includesSettings;
 
-  private boolean keepsOutputIds;
+  private @Nullable CatalogBackup targetCatalog;
 
   /** See {@link RestoreObjects#savedTenantIds}. */
   private boolean mayLackRevocations;
@@ -116,9 +117,7 @@ final class CatalogRestore {
       }
     }
     clusterDefaults = current.defaultQuotas();
-    keepsOutputIds =
-        current.clusterVersion() >= ClusterFeature.RESTORED_OUTPUT_IDS.getVersion()
-            && !mayHaveEqualOutputIds(current);
+    targetCatalog = current;
     mayLackRevocations =
         current.isOfSameCluster(catalog)
             && catalog.clusterVersion() < ClusterFeature.REMEMBERED_REVOCATIONS.getVersion();
@@ -154,16 +153,24 @@ final class CatalogRestore {
     return tokens;
   }
 
-  /** Clusters number their outputs alike, so a consumer could take one's for another's repeat. */
-  private boolean mayHaveEqualOutputIds(CatalogBackup current) {
-    return !current.isOfSameCluster(catalog)
-        && current.streams().stream()
-            .anyMatch(stream -> !isFromBackupsCluster(current.partitioner(), stream.id()));
-  }
-
-  private boolean isFromBackupsCluster(Partitioner partitioner, int streamId) {
-    StreamOrigin origin = partitioner.findOrigin(streamId);
-    return origin != null && origin.hashKey0() == catalog.partitioner().hashKey0();
+  /**
+   * Returns whether no output that the cluster has ever had can have the id of a different one in
+   * the backup. Clusters number their outputs alike, so each earlier stream id, even of a removed
+   * stream, must have been restored from the backup's cluster.
+   */
+  private boolean canKeepOutputIds(List<StreamOrigin> newOrigins) {
+    CatalogBackup current = requireNonNull(targetCatalog);
+    if (current.clusterVersion() < ClusterFeature.RESTORED_OUTPUT_IDS.getVersion()) {
+      return false;
+    }
+    int earlierIdCount =
+        newOrigins.stream().mapToInt(StreamOrigin::firstStreamId).min().orElse(1) - 1;
+    int restoredIdCount =
+        current.partitioner().origins().stream()
+            .filter(origin -> origin.hashKey0() == catalog.partitioner().hashKey0())
+            .mapToInt(origin -> origin.lastStreamId() - origin.firstStreamId() + 1)
+            .sum();
+    return current.isOfSameCluster(catalog) || restoredIdCount == earlierIdCount;
   }
 
   private void discardRestore() {
@@ -217,7 +224,7 @@ final class CatalogRestore {
         streams,
         manifest.indexes().size(),
         new Partitioner(0, 0, cluster.getPartitionCount(), origins),
-        keepsOutputIds);
+        canKeepOutputIds(origins));
   }
 
   /** Returns whether the cluster has refused this restore, and discarded all that it created. */

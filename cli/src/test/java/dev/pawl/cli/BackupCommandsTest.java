@@ -77,7 +77,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  void outputsGetNewIdsBesideThoseOfAnotherCluster() throws IOException {
+  void outputsGetNewIdsInAClusterThatHasHadItsOwn() throws IOException {
     sendCsv(0, 50).assertSuccess();
     run("backup", "create", target).assertSuccess();
 
@@ -85,6 +85,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
       runOn(other, "tenant", "create", "own").assertSuccess();
       runOn(other, "module", "deploy", "own/gps/rule", directory.resolve("appender.wat").toString())
           .assertSuccess();
+      runOn(other, "tenant", "remove", "own").assertSuccess();
       runOn(other, "backup", "restore", target, "--tenant", tenant).assertSuccess();
 
       assertThat(readOutputsById(other).keySet())

@@ -9,6 +9,7 @@ import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
 import dev.pawl.replication.TestNetwork.Transit;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +129,19 @@ class ProvenRestartTest {
   @Test
   void staleMarkerIsNotConfirmed() {
     SimulatedDisk.Copy firstMachine = moveAndRecover(b);
+
+    checkRollBackWaits(firstMachine);
+  }
+
+  @Test
+  @ExpectedFailure(value = "stale-marker", message = "normal on its first machine")
+  void staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped() {
+    cluster.network.isolate(c);
+    SimulatedDisk.Copy firstMachine = b.moveToOtherMachine();
+    b.start();
+    cluster.runFor(500);
+    cluster.proceedWithout(c.id);
+    cluster.waitUntil("the moved node recovers", () -> b.isNormal(GROUP));
 
     checkRollBackWaits(firstMachine);
   }
@@ -254,7 +268,7 @@ class ProvenRestartTest {
     b.start();
     cluster.runFor(5_000);
 
-    assertThat(b.isNormal(GROUP)).isFalse();
+    assertThat(b.isNormal(GROUP)).as("normal on its first machine").isFalse();
     assertThat(b.getStatus(GROUP).awaitedNodeIds()).contains(a.id);
     cluster.healAndConverge(voters);
   }

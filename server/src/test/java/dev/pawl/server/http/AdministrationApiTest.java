@@ -438,17 +438,19 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
-  void restartedCounterIsAppliedOrRefusedAfterAnErasure() throws Exception {
+  void afterAnErasureARetryIsADuplicateAndAHigherEpochApplies() throws Exception {
     Caller admin = createTenant("restarted-counter");
-    String message = "{\"key\":\"k\",\"sequence\":0,\"payload\":\"%s\"}";
-    admin.callSuccessfully("POST", "/messages", message.formatted("old device"));
+    String message = "{\"key\":\"k\",\"sequence_epoch\":%d,\"sequence\":0,\"payload\":\"%s\"}";
+    admin.callSuccessfully("POST", "/messages", message.formatted(0, "old device"));
     admin.callSuccessfully("DELETE", "/keys/k", "");
 
-    int status = admin.call("POST", "/messages", message.formatted("new device")).statusCode();
+    assertThat(admin.callSuccessfully("POST", "/messages", message.formatted(0, "old device")))
+        .contains("\"duplicates\":1");
+    assertThat(admin.call("GET", "/modules/echo/instances/k", "").statusCode()).isEqualTo(404);
 
-    assertThat(admin.call("GET", "/modules/echo/instances/k", "").statusCode())
-        .as("state after an acknowledged send")
-        .isEqualTo(status == 200 ? 200 : 404);
+    assertThat(admin.callSuccessfully("POST", "/messages", message.formatted(1, "new device")))
+        .contains("\"applied\":1");
+    assertThat(admin.call("GET", "/modules/echo/instances/k", "").statusCode()).isEqualTo(200);
   }
 
   @Test
