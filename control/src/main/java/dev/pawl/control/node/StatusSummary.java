@@ -180,7 +180,10 @@ final class StatusSummary {
     abnormalIds.removeAll(normalIds);
     // A replica that a move replaces may be a voter until the move has settled.
     status.recoveringGroupIds().stream().filter(assignedIds::contains).forEach(abnormalIds::add);
-    if (!status.isCatalogCurrent()) {
+    // A copy that was fetched from a peer is current, but only in memory.
+    boolean hasCatalog =
+        status.isCatalogCurrent() && !status.lostDataGroupIds().contains(Frames.CATALOG_GROUP);
+    if (!hasCatalog) {
       problems.add("Node %d has not caught up with the catalog.".formatted(nodeId));
     } else if (!abnormalIds.isEmpty()) {
       problems.add(
@@ -198,7 +201,7 @@ final class StatusSummary {
           "Node %d has %d replicas that are copying history."
               .formatted(nodeId, status.historyCopyCount()));
     }
-    isEveryReplicaNormal &= status.isCatalogCurrent() && abnormalIds.isEmpty();
+    isEveryReplicaNormal &= hasCatalog && abnormalIds.isEmpty();
     return new ClusterStatus.Member(
         node.spec(),
         true,

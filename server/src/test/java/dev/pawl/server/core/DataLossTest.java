@@ -28,6 +28,7 @@ import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.InvalidModuleException;
@@ -71,6 +72,31 @@ class DataLossTest {
         () -> cluster.callNode(3, new ProceedWithout(List.of(1, 2), false)));
     runPrintedCommand(1);
     assertThat(cluster.callCatalog(new ListStreams(null)).streams()).isEmpty();
+  }
+
+  @Test
+  void learnerThatHasOnlyFetchedTheCatalogHasNotCaughtUp() {
+    createCluster(8, 1);
+    List<Integer> replicaIds = getReplicaIds(1);
+    int learnerId =
+        getLearnerIds().stream().filter(id -> !replicaIds.contains(id)).findFirst().orElseThrow();
+    int leaderId = cluster.getCatalogLeaderId();
+    wipeAndStart(List.of(learnerId));
+    cluster.cutDirection(learnerId, leaderId);
+    cluster.events.runFor(10_000);
+    NodeStatus learner = cluster.callNode(learnerId, new GetNodeStatus());
+    assertThat(learner.isCatalogCurrent()).isTrue();
+    assertThat(learner.nonEmptyGroupIds()).isEmpty();
+
+    ClusterStatus status = cluster.callNode(leaderId, new GetClusterStatus());
+
+    assertThat(status.isEveryReplicaNormal()).isFalse();
+    assertThat(status.problems())
+        .containsExactly("Node " + learnerId + " has not caught up with the catalog.");
+    cluster.heal();
+    cluster.waitUntilHealthy();
+    assertThat(cluster.callNode(learnerId, new GetNodeStatus()).nonEmptyGroupIds())
+        .containsExactly(Frames.CATALOG_GROUP);
   }
 
   @Test
