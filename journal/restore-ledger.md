@@ -14,13 +14,16 @@ The last round argued that no fix exists for keys, because any record of an eras
 | In the catalog, before the partition erases | A cut between the two has the entry and the data, so its restore takes the entry for an old one |
 | In the catalog, by the partition's node, between the commit and the answer | Chosen (`ErasureReporter`). Every client is covered. A retry gets the partition's remembered result and passes the same way, so no recovery is needed |
 
-An erasure now needs the catalog's leader. The entry names no stream: a restored stream keeps its hash function, so the 128-bit digest identifies the key across clusters and restores.
+An erasure now needs the catalog's leader. A restored stream keeps its hash function, so the 128-bit digest identifies the key across clusters and restores.
 
 A key that is erased and then used again must survive the restore of a later backup. So a backup reads the ledger **before** its cut, and a restore applies only entries with a higher catalog version. My first plan read it twice, before the cut for the version and at the end for the entries;
 one read is enough, since the next backup has the rest. An erasure that overlaps the cut counts as later. Repeating such a cut instead would starve backups under steady erasures.
 Versions do not order the entries of another cluster, as after a move and a move back, so those are ordered by time. A vector of versions per tenant would be exact, at the cost of more rows for a case that takes an operator minutes to reach.
 
 Revocations stay in the rows of cluster version 3, which the ledger's copy includes. Those rows already prove their own completeness: each removal records its tenant's id, so a missing or higher id shows an eviction or a removal before version 3.
+
+A model-run test erased a key in a recreated stream, whose hash function differs, and the restore revived the old stream's key under a complete ledger. An entry now has digests of its stream's name and function, and such an erasure makes the ledger incomplete.
+Applying it by name was the other option, but the namesake may be another customer, whose erasure must not delete this one's state.
 
 ## When to ask for confirmation
 

@@ -18,6 +18,7 @@ import dev.pawl.protocol.Ledger.ErasedKey;
 import dev.pawl.protocol.Ledger.Eviction;
 import dev.pawl.protocol.Ledger.KeyDigest;
 import dev.pawl.protocol.Ledger.RevokedTokens;
+import dev.pawl.protocol.Ledger.StreamDigest;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ final class RestoreLedger {
   private final Set<Long> tenantHashes;
   private final Set<Integer> buckets;
   private final Map<String, RevokedTokens> startRevocationsByScope = new HashMap<>();
+  private final Map<Long, StreamDigest> streamsByNameHash = new HashMap<>();
   private final Set<KeyDigest> erasedKeys = new HashSet<>();
   private final Set<String> revokedTokenIds = new HashSet<>();
   private final Set<String> completeScopes = new HashSet<>();
@@ -53,6 +55,9 @@ final class RestoreLedger {
   private boolean hasOtherCluster;
   private boolean hasFullTokenList;
   private boolean hasAnyErasure;
+
+  /** Whether a key was erased in another stream of a saved one's name, whose digest differs. */
+  private boolean hasNamesakeErasure;
 
   /** Whether the backup's own cluster restores it, and is too old to have a ledger. */
   private boolean leavesTokensToCluster;
@@ -78,6 +83,9 @@ final class RestoreLedger {
         startRevocationsByScope.put(revoked.scope(), revoked);
       }
     }
+    catalog.streams().stream()
+        .map(stream -> StreamDigest.compute(catalog.partitioner(), stream))
+        .forEach(digest -> streamsByNameHash.put(digest.nameHash(), digest));
     addCopy(catalog, manifest.ledger());
   }
 
@@ -94,6 +102,8 @@ final class RestoreLedger {
           hasAnyErasure = true;
           if (isAfterCut(key, isSameCluster)) {
             erasedKeys.add(key.digest());
+            StreamDigest saved = streamsByNameHash.get(key.stream().nameHash());
+            hasNamesakeErasure |= saved != null && !saved.equals(key.stream());
           }
         }
         case Eviction eviction when buckets.contains(eviction.bucket()) -> {
@@ -193,11 +203,13 @@ final class RestoreLedger {
   }
 
   boolean hasAllErasures() {
-    return isOfOneIntactCatalog() && !hasGap;
+    return isOfOneIntactCatalog() && !hasGap && !hasNamesakeErasure;
   }
 
   /** Returns the time up to which no erasure and no revocation is missing. */
   long getEndMillis() {
-    return hasFullTokenList || hasAllErasures() ? start.timeMillis() : covered.timeMillis();
+    return hasFullTokenList || hasNamesakeErasure || hasAllErasures()
+        ? start.timeMillis()
+        : covered.timeMillis();
   }
 }

@@ -91,6 +91,20 @@ class BackupLedgerTest {
   }
 
   @Test
+  void erasureInANamesakeNeedsConfirmation() throws IOException {
+    createTenant(1);
+    send("erased", "first");
+    String id = createBackup();
+    run("stream", "remove", "acme/gps", "--discard-forwarded");
+    deploy(MODULE, TRACKER);
+    run("key", "erase", "acme/gps", "erased");
+    run("tenant", "remove", "acme");
+
+    restore(id).assertFailure("CONFIRMATION_REQUIRED", "erased keys", ACCEPT);
+    assertThat(restore(id, ACCEPT).assertSuccess().err()).contains("Repeat any later erasures");
+  }
+
+  @Test
   void newClusterAppliesTheLedgersOfLaterBackupsAndSuspendsTokens() throws IOException {
     createTenant(1);
     JsonNode kept = createToken("acme", "--role=send");

@@ -26,6 +26,15 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
     }
   }
 
+  /** Identifies a stream's name, and its hash function, which a later namesake does not share. */
+  public record StreamDigest(long nameHash, long functionHash) {
+    public static StreamDigest compute(Partitioner partitioner, StreamDefinition stream) {
+      return new StreamDigest(
+          ConnectorBinding.hashName(stream.tenant() + "/" + stream.name()),
+          partitioner.computeSecondKeyHash(stream.id(), Bytes.EMPTY, 0, 0));
+    }
+  }
+
   /**
    * The last erasure of a key. It is recorded after its partition has committed it.
    *
@@ -33,7 +42,12 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
    * @param nonce of the erasure's {@link ChangeId}
    */
   public record ErasedKey(
-      long tenantHash, KeyDigest digest, long catalogVersion, long timeMillis, long nonce)
+      long tenantHash,
+      KeyDigest digest,
+      long catalogVersion,
+      long timeMillis,
+      long nonce,
+      StreamDigest stream)
       implements Entry {
     @Override
     public String getKey() {

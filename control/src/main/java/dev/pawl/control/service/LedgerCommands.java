@@ -53,7 +53,8 @@ final class LedgerCommands {
             KeyDigest.compute(catalog.getPartitioner(), stream.id(), request.key()),
             transaction.getVersion(),
             nowMillis,
-            request.nonce());
+            request.nonce(),
+            Ledger.StreamDigest.compute(catalog.getPartitioner(), stream));
     // A late repeat must not erase what later backups have of the key's later messages.
     boolean isRepeat =
         catalog.findLedgerEntry(erased.getKey()) instanceof ErasedKey earlier
