@@ -54,8 +54,8 @@ record Checkpoint(
    * @param routing see {@link RecordRouter#describeOption}; empty if an earlier release stored none
    * @param settledEnd the highest position of any checkpoint since Kafka last lost records
    * @param bound see {@link DeliveryBound}
-   * @param verifiedEnd the lowest end of the samples at any start since the checkpoint last reached
-   *     the earlier owners' bound, or {@link LogPosition#NONE}. Only marks show what came after it
+   * @param verifiedEnd the position from which on the samples do not show that the marks are of the
+   *     same log, or {@link LogPosition#NONE}. A mark that skips a later record is verified
    */
   record Delivery(String routing, long settledEnd, long bound, long verifiedEnd) {
     Delivery withSettledEnd(long position) {

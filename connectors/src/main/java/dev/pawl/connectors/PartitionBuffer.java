@@ -190,6 +190,10 @@ final class PartitionBuffer {
         activeSenders.stream()
             .mapToLong(StreamSender::getFirstPosition)
             .reduce(LogPosition.NONE, Math::min),
+        activeSenders.stream()
+            .filter(sender -> !sender.hasPassedMarks())
+            .mapToLong(StreamSender::getFirstPosition)
+            .reduce(LogPosition.NONE, Math::min),
         isClosing || isWaiting);
   }
 

@@ -284,16 +284,22 @@ final class PartitionProgress {
    * Returns the checkpoint to store.
    *
    * @param pendingPosition the first unacknowledged one, or {@link LogPosition#NONE}
+   * @param unverifiedPosition the first one of a stream that has not {@link
+   *     RecordFilter#hasPassedMarks passed its marks}, or {@link LogPosition#NONE}
    * @param isClosing whether nothing more is delivered until a later checkpoint is committed
    */
-  Checkpoint createCheckpoint(long pendingPosition, boolean isClosing) {
+  Checkpoint createCheckpoint(long pendingPosition, long unverifiedPosition, boolean isClosing) {
     addSample();
     long position = pendingPosition == LogPosition.NONE ? getReadPosition() : pendingPosition;
+    // A restored Kafka has an earlier bound too, so marks of a lost log can lie beyond that.
+    long comparedEnd =
+        position < deliveryBound.getEarlierEnd()
+            ? position
+            : Math.min(unverifiedPosition, getReadPosition());
     Checkpoint checkpoint =
         start
             .withPosition(position, epochEnds)
-            .withVerifiedEnd(
-                position < deliveryBound.getEarlierEnd() ? verifiedEnd : LogPosition.NONE)
+            .withVerifiedEnd(Math.max(verifiedEnd, comparedEnd))
             .withBound(deliveryBound.proposeBound(getReadPosition(), isClosing))
             .withSamples(leaderEpoch, samples);
     return recount == null ? checkpoint : recount.restrict(checkpoint);

@@ -1,13 +1,16 @@
 package dev.pawl.connectors;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * its {@link SourceStart}. The records must come in log order.
  *
  * <p>A mark proves that an earlier record was applied only if the log still has the mark's record.
- * So until one of them is verified by its checksum, the checkpoint must stay at {@link
+ * One mark says nothing about another, which may be from a log that Kafka has lost. So until each
+ * mark that has skipped a record is verified by its checksum, the checkpoint must stay at {@link
  * #getUnverifiedPosition}.
  */
 final class RecordFilter {
@@ -35,8 +39,8 @@ final class RecordFilter {
   /** Those of the marks that no record has passed yet. */
   private final NavigableMap<Long, Integer> checksumsByPosition = new TreeMap<>();
 
-  private long unverifiedPosition = LogPosition.NONE;
-  private long highestUsedMark;
+  /** The first record that each unverified mark has skipped. */
+  private final NavigableMap<Long, Long> firstSkippedByMark = new TreeMap<>();
 
   RecordFilter(
       Route route,
@@ -53,7 +57,14 @@ final class RecordFilter {
 
   /** Returns the first record that an unverified mark has skipped, or {@link LogPosition#NONE}. */
   long getUnverifiedPosition() {
-    return unverifiedPosition;
+    return firstSkippedByMark.isEmpty()
+        ? LogPosition.NONE
+        : Collections.min(firstSkippedByMark.values());
+  }
+
+  /** Returns whether no mark can skip a later record, and each that has skipped one is verified. */
+  boolean hasPassedMarks() {
+    return checksumsByPosition.isEmpty();
   }
 
   /** Returns the checksum to send, which must equal that of a restored mark of release 0.2.0. */
@@ -73,9 +84,11 @@ final class RecordFilter {
       if (!progress.isCoveredByMark(pending.position, markPosition)) {
         return rejectAfterTruncation(markPosition);
       } else if (pending.position >= progress.getVerifiedEnd()) {
-        highestUsedMark = Math.max(highestUsedMark, markPosition);
-        unverifiedPosition = Math.min(unverifiedPosition, pending.position);
-        compareWithMark(pending);
+        firstSkippedByMark.putIfAbsent(markPosition, pending.position);
+        if (pending.position == markPosition) {
+          verifyMark(
+              markPosition, () -> OptionalLong.of(RecordSamples.computeChecksum(pending.record)));
+        }
       }
       return new Skip();
     } else if (start == null || pending.position >= start.sequence()) {
@@ -92,49 +105,29 @@ final class RecordFilter {
 
   /** Call it once the stream has got all its records before {@code position}. */
   void verifyMarksBefore(long position) {
-    if (checksumsByPosition.isEmpty() || checksumsByPosition.lastKey() >= position) {
+    if (hasPassedMarks()) {
       return;
     }
-    // The marks' records have not come by, so they are gone or their offsets have other records.
+    // These marks' records have not come by, so they are gone or their offsets have other records.
     PartitionLog log = progress.getLog();
-    if (unverifiedPosition != LogPosition.NONE && !isInLog(highestUsedMark)) {
-      throw new RestartRequiredException("Kafka has truncated the partition");
-    }
-    for (Map.Entry<Long, Integer> mark :
-        checksumsByPosition.tailMap(unverifiedPosition, true).descendingMap().entrySet().stream()
-            .filter(entry -> progress.getMarkChecksums().hasContent(entry.getValue()))
-            .limit(RecordSamples.MAX_READ_COUNT)
-            .toList()) {
-      long markPosition = mark.getKey();
-      OptionalLong checksum =
-          isInLog(markPosition) ? log.fetchChecksum(markPosition) : OptionalLong.empty();
-      if (checksum.isPresent()) {
-        requireEqual(markPosition, mark.getValue(), checksum.getAsLong());
-        break;
+    for (long markPosition : List.copyOf(firstSkippedByMark.headMap(position).keySet())) {
+      if (log.fetchEpochEnd(LogPosition.getEpoch(markPosition)) <= markPosition) {
+        throw new RestartRequiredException("Kafka has truncated the partition");
       }
+      verifyMark(markPosition, () -> log.fetchChecksum(markPosition));
     }
-    checksumsByPosition.clear();
-    unverifiedPosition = LogPosition.NONE;
+    checksumsByPosition.headMap(position).clear();
   }
 
-  private boolean isInLog(long position) {
-    return progress.getLog().fetchEpochEnd(LogPosition.getEpoch(position)) > position;
-  }
-
-  private void compareWithMark(PendingRecord pending) {
-    Integer marked = checksumsByPosition.get(pending.position);
-    if (marked != null) {
-      if (progress.getMarkChecksums().hasContent(marked)) {
-        requireEqual(pending.position, marked, RecordSamples.computeChecksum(pending.record));
-      }
-      unverifiedPosition = LogPosition.NONE;
-    }
-  }
-
-  private void requireEqual(long markPosition, int markChecksum, long recordChecksum) {
-    if (markChecksum != progress.getMarkChecksums().toMarkChecksum(recordChecksum)) {
+  private void verifyMark(long markPosition, Supplier<OptionalLong> recordChecksum) {
+    MarkChecksums checksums = progress.getMarkChecksums();
+    int marked = requireNonNull(checksumsByPosition.get(markPosition));
+    OptionalLong actual =
+        checksums.hasContent(marked) ? recordChecksum.get() : OptionalLong.empty();
+    if (actual.isPresent() && checksums.toMarkChecksum(actual.getAsLong()) != marked) {
       throw progress.createReusedOffsetsError(markPosition + 1);
     }
+    firstSkippedByMark.remove(markPosition);
   }
 
   private int computeMarkChecksum(ConsumerRecord<byte[], byte[]> record) {

@@ -92,6 +92,7 @@ final class StreamSender {
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean hasUnflushedDeadLetters;
   private boolean isStreamMissing;
+  private boolean hasPassedMarks;
 
   StreamSender(
       SourceContext context,
@@ -127,6 +128,12 @@ final class StreamSender {
     return state instanceof Sending sending
         ? sending.filter().getUnverifiedPosition()
         : LogPosition.NONE;
+  }
+
+  /** Returns whether every mark that can still skip a record was written by this sender. */
+  boolean hasPassedMarks() {
+    return hasPassedMarks
+        || (state instanceof Sending sending && sending.filter().hasPassedMarks());
   }
 
   boolean isStreamMissing() {
@@ -411,6 +418,7 @@ final class StreamSender {
         backoffMillis,
         cause.getCode(),
         cause.getMessage());
+    hasPassedMarks = hasPassedMarks();
     queue.rewind();
     if (getUnverifiedPosition() != LogPosition.NONE) {
       queue.rereadFrom(getFirstPosition());

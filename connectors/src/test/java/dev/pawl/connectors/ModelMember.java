@@ -189,9 +189,12 @@ final class ModelMember {
 
   private Checkpoint createCheckpoint(boolean isClosing) {
     long firstPosition = queue.isEmpty() ? LogPosition.NONE : queue.getFirst().position;
+    if (filter != null) {
+      firstPosition = Math.min(firstPosition, filter.getUnverifiedPosition());
+    }
+    boolean hasPassedMarks = filter != null && filter.hasPassedMarks();
     return progress.createCheckpoint(
-        filter == null ? firstPosition : Math.min(firstPosition, filter.getUnverifiedPosition()),
-        isClosing);
+        firstPosition, hasPassedMarks ? LogPosition.NONE : firstPosition, isClosing);
   }
 
   private void start(Resumption resumption) {

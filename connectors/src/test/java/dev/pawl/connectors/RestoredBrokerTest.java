@@ -4,6 +4,7 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -66,6 +67,27 @@ class RestoredBrokerTest extends ConnectorTestBase {
 
     followRemedy(partition, route);
     waitForRounds(route, 1, 2, 3, 4);
+  }
+
+  @Test
+  void routedSourceReportsTheLossAtEveryStart() throws Exception {
+    Route route = createStream("routed");
+    TopicPartition partition = createPartition("routed");
+    writeRounds(partition, route + "/", 1, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+    kafka.createSnapshot();
+    writeRounds(partition, route + "/", 2, 2);
+    runSourceToEnd(partition, BY_PREFIX);
+    kafka.restoreSnapshot();
+    writeRounds(partition, route + "/", 3, 4);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ChildJvm source = startNamedSource("routed", "routed", BY_PREFIX, 1);
+      waitUntil("the source reports the loss", () -> getLogText().contains(LOSS_MESSAGE));
+      source.stop();
+      Files.writeString(getLogFile(), "");
+      assertThat(kafka.fetchCommittedOffset("routed", partition)).isEqualTo(KEY_COUNT);
+    }
   }
 
   private void copyRound(TopicPartition inputs, int round) throws IOException {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -25,6 +26,8 @@ class SourcePositionsTest {
     ELECTION,
     UNCLEAN_ELECTION,
     REUSED_OFFSETS,
+    SNAPSHOT,
+    SNAPSHOT_RESTORE,
     RETENTION,
     COMPACTION,
     PAWL_LOSS
@@ -37,6 +40,8 @@ class SourcePositionsTest {
     COMPACTED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.COMPACTION)),
     TRUNCATED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.RETENTION)),
     REUSED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.REUSED_OFFSETS)),
+    /** The group's offset is rolled back with the log, and a supervisor restarts the source. */
+    ROLLED_BACK(EnumSet.of(Fault.CRASH, Fault.SNAPSHOT, Fault.SNAPSHOT_RESTORE)),
     RESTORED(EnumSet.of(Fault.CRASH, Fault.COMPACTION, Fault.RETENTION, Fault.PAWL_LOSS));
 
     @SuppressWarnings("ImmutableEnumChecker")
@@ -58,6 +63,9 @@ class SourcePositionsTest {
     final List<Fault> faults = new ArrayList<>();
 
     long highestEndOffset;
+    long snapshotEndOffset;
+    OffsetAndMetadata snapshotCommit = group.offset;
+    int errorCount;
 
     /** Null while no source runs. */
     ModelMember member;
@@ -77,6 +85,21 @@ class SourcePositionsTest {
     }
 
     void runSource() {
+      try {
+        runMember();
+      } catch (PawlException e) {
+        if (mix != Mix.ROLLED_BACK || ++errorCount > 20) {
+          throw e;
+        }
+        // A routed source goes on committing while a stream's records wait.
+        if (random.nextBoolean()) {
+          member.tryCommit(random.nextBoolean());
+        }
+        member = null;
+      }
+    }
+
+    void runMember() {
       if (member == null) {
         member = new ModelMember(log, group);
       }
@@ -112,6 +135,15 @@ class SourcePositionsTest {
         }
         case REUSED_OFFSETS -> {
           truncate(Math.max(offset, log.getEpochStartOffset()));
+          append(random.nextInt(30));
+        }
+        case SNAPSHOT -> {
+          snapshotEndOffset = log.endOffset;
+          snapshotCommit = group.offset;
+        }
+        case SNAPSHOT_RESTORE -> {
+          truncate(snapshotEndOffset);
+          group.offset = snapshotCommit;
           append(random.nextInt(30));
         }
         case RETENTION -> {
