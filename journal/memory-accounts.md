@@ -50,5 +50,4 @@ Slow readers cannot overfill the pool, which is what ended the earlier attempt.
 
 ## History
 
-One tenant's burst still evicts another's history (`HistoryShareTest`, an expected failure). A log entry interleaves the records of all tenants of a partition, and the storage does not know its format. Copying a tenant's records forward needs filtered entries that
-say whose records they lack, or a replay or a peer's copy would take them for complete and give a wrong answer. That was not built.
+[Shares of history](history-shares.md) has this part.

@@ -827,13 +827,19 @@ public final class Admin {
    * fault.
    */
   public Map<Integer, StreamTotals> getTotals(@Nullable String tenant) {
-    int tenantId = tenant == null ? Principal.ALL_TENANTS : getTenant(tenant).id();
-    return PawlClient.await(client.callPartitions(new GetTotals(tenantId))).stream()
-        .flatMap(reply -> reply.streams().stream())
-        .collect(Collectors.toMap(StreamTotals::streamId, totals -> totals, StreamTotals::add));
+    return UsageRow.sumTotals(fetchTotals(tenant, /* includesHistory= */ false));
   }
 
-  /** Lists the usage and the totals of each stream of a tenant or, if it is null, of all. */
+  /** Returns each partition's reply. */
+  List<PartitionRequest.Totals> fetchTotals(@Nullable String tenant, boolean includesHistory) {
+    int tenantId = tenant == null ? Principal.ALL_TENANTS : getTenant(tenant).id();
+    return PawlClient.await(client.callPartitions(new GetTotals(tenantId, includesHistory)));
+  }
+
+  /**
+   * Lists the usage, totals and start of history of each stream of a tenant or, if it is null, of
+   * all.
+   */
   public List<UsageRow> listUsage(@Nullable String tenant) {
     return UsageRow.fetchRows(this, tenant);
   }

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -206,6 +207,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   private <T> void read(Function<StoreReader.View, T> query, Consumer<T> callback) {
     T result = query.apply(this);
     storeCallbacks.add(() -> callback.accept(result));
+  }
+
+  @Override
+  public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
+    callback.accept(_ -> 0);
   }
 
   @Override

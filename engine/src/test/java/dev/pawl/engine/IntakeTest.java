@@ -168,13 +168,13 @@ class IntakeTest {
     fixture.replica.failGate();
     fixture.replica.log.removeLast();
     fixture.restart();
-    assertThat(fixture.call(new GetTotals(1)).streams())
+    assertThat(fixture.call(new GetTotals(1, false)).streams())
         .containsExactly(new StreamTotals(1, 1, 2, 300));
 
     fixture.rewindSource(1);
     fixture.submit(1, "k", "write 0 x");
     fixture.await(fixture.submit(1, "k", "write 0 y"));
-    assertThat(fixture.call(new GetTotals(1)).streams())
+    assertThat(fixture.call(new GetTotals(1, false)).streams())
         .as("with two messages whose deltas merge")
         .containsExactly(new StreamTotals(1, 1, 4, 500));
 
@@ -182,7 +182,7 @@ class IntakeTest {
     fixture.advanceMillis(40_000);
     fixture.flush();
     fixture.restart();
-    assertThat(fixture.call(new GetTotals(1)).streams()).isEmpty();
+    assertThat(fixture.call(new GetTotals(1, false)).streams()).isEmpty();
   }
 
   @Test

@@ -79,6 +79,9 @@ public enum ClusterFeature {
   /** A restart may prove from a marker in shared memory that its disk is current. */
   PROVEN_RESTARTS(4),
 
+  /** A node keeps extracts of light tenants' history, which earlier releases never delete. */
+  HISTORY_EXTRACTS(4),
+
   /** A node that cannot reach the catalog's leader reports to it through other nodes. */
   RELAYED_REPORTS(4),
 

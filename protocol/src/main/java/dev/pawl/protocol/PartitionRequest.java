@@ -683,11 +683,16 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /**
    * Reads the totals of one tenant's streams, or of {@link Principal#ALL_TENANTS}, removed streams
    * included.
+   *
+   * @param includesHistory asks for {@link Totals#historyStarts}, which takes a read of the disk
    */
   @Operation(roles = READ, effect = NONE)
-  record GetTotals(int tenantId) implements PartitionRequest<Totals> {}
+  record GetTotals(int tenantId, boolean includesHistory) implements PartitionRequest<Totals> {}
 
-  record Totals(List<StreamTotals> streams) {}
+  record Totals(List<StreamTotals> streams, List<HistoryStart> historyStarts) {}
+
+  /** Of a stream whose history before {@code startMillis} may have expired. */
+  record HistoryStart(int streamId, long startMillis) {}
 
   /**
    * Searches for traces of the positions that {@link Definitions#getLosses} lists as unchecked. The

@@ -7,6 +7,7 @@ import dev.pawl.storage.StoreReader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -285,6 +286,11 @@ final class Applier implements Replica {
   @Override
   public SnapshotSource openSnapshot() {
     return group.store.openSnapshot();
+  }
+
+  @Override
+  public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
+    log.getWal().findHistoryStarts(starts -> runIfOpen(() -> callback.accept(starts)));
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.SnapshotStore.SnapshotSource;
 import dev.pawl.storage.StoreReader;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /** What a {@link StateMachine} sees of its group. No method calls back before it returns. */
@@ -117,6 +119,9 @@ public interface Replica {
 
   /** Opens a snapshot of the flushes so far. The caller must close it. */
   SnapshotSource openSnapshot();
+
+  /** See {@link GroupLog#findHistoryStarts}. */
+  void findHistoryStarts(Consumer<IntToLongFunction> callback);
 
   /** See {@link GroupLog#readHistory}. This replica may hold commands without their inputs. */
   void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone);

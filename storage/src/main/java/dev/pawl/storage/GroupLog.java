@@ -2,6 +2,7 @@ package dev.pawl.storage;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,12 @@ public interface GroupLog {
    */
   void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone);
 
+  /**
+   * Passes a function from an {@linkplain HistorySplitter owner} to an epoch time from which no
+   * entry of it has expired, or 0 if none has. The history may reach further back.
+   */
+  void findHistoryStarts(Consumer<IntToLongFunction> callback);
+
   /** Returns whether that entry was appended to this log. It may have expired since. */
   boolean hasEntry(long index, long term);
 
@@ -113,6 +120,17 @@ public interface GroupLog {
 
   /** Receives history, newest entry first. */
   interface HistoryVisitor {
+    int ALL_OWNERS = -1;
+
+    /**
+     * Returns the {@linkplain HistorySplitter owner} whose history it needs. That may reach further
+     * back, where only the owner's parts of commands are visited, and other entries are skipped.
+     * The {@link #getNextIndex} of such a visitor always adds 1, or always subtracts 1.
+     */
+    default int getOwnerId() {
+      return ALL_OWNERS;
+    }
+
     /** Returns whether to continue. */
     boolean visit(LogEntry entry);
 

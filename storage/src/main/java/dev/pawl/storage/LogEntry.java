@@ -15,6 +15,9 @@ public record LogEntry(long index, long term, byte type, byte[] payload) {
    */
   public static final byte COMMAND_WITHOUT_INPUTS = 3;
 
+  /** Stands for an entry in which a reader's owner has no part. It is never stored. */
+  public static final byte OMITTED = -1;
+
   /** Returns whether a state machine applies this entry. */
   public boolean isCommand() {
     return type == COMMAND || type == COMMAND_WITHOUT_INPUTS;

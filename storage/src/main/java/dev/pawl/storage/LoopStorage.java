@@ -84,6 +84,11 @@ final class LoopStorage implements Storage {
   }
 
   @Override
+  public void setHistorySplitter(HistorySplitter splitter) {
+    node.setHistorySplitter(splitter);
+  }
+
+  @Override
   public void reportClockDisagreement() {
     node.reportClockDisagreement();
   }

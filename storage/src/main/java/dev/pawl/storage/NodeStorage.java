@@ -250,6 +250,10 @@ public final class NodeStorage implements Closeable {
     return intakeRateLimit;
   }
 
+  void setHistorySplitter(HistorySplitter splitter) {
+    wal.setHistorySplitter(splitter);
+  }
+
   void reportClockDisagreement() {
     wal.getExpiryClock().reportDisagreement();
   }

@@ -64,6 +64,13 @@ public interface Storage {
   /** Like {@link #reportClockDisagreement}, but data expires by a leader's time instead. */
   void reportLeaderTime(long leaderMillis);
 
+  /**
+   * Lets the node keep the history of light owners when it deletes segments for space. Earlier
+   * releases would never delete those files. After the first call, each later process must call it
+   * too, since it keeps history beyond the budget until then.
+   */
+  void setHistorySplitter(HistorySplitter splitter);
+
   /** Returns what a tenant may store in one group, which is limited only while space is low. */
   default long getTenantLimitBytes() {
     return Long.MAX_VALUE;

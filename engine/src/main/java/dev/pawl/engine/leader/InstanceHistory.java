@@ -33,6 +33,7 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     }
   }
 
+  private final int tenantId;
   private final HistoryParser parser;
   private final int maxBytes;
   private final Deque<RecordedCallback> checkpoints = new ArrayDeque<>();
@@ -47,9 +48,15 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   private @Nullable String damage;
 
   /** The history ends with the entry that brings it to {@code maxBytes}. */
-  InstanceHistory(int moduleId, String key, int maxBytes) {
+  InstanceHistory(int tenantId, int moduleId, String key, int maxBytes) {
+    this.tenantId = tenantId;
     this.maxBytes = maxBytes;
     parser = new HistoryParser(moduleId, key::equals);
+  }
+
+  @Override
+  public int getOwnerId() {
+    return tenantId;
   }
 
   @Override

@@ -74,7 +74,11 @@ final class RebuildBatch {
     if (history == null) {
       history =
           new RebuildHistory(
-              leader, module.getId(), copiesByKey.sequencedKeySet(), this::onSearchEnded);
+              leader,
+              tenant.getId(),
+              module.getId(),
+              copiesByKey.sequencedKeySet(),
+              this::onSearchEnded);
     }
     if (remainingCatchUpCount < 0) {
       throw new PawlException(

@@ -36,6 +36,7 @@ final class RebuildHistory {
   private record EntryEvents(LogPosition position, List<HistoryEvent> events) {}
 
   private final LeaderContext leader;
+  private final int tenantId;
   private final HistoryParser parser;
   private final Consumer<StartSearch> onSearchEnded;
   private final Map<String, Location> startsByKey = new HashMap<>();
@@ -56,15 +57,17 @@ final class RebuildHistory {
   /** The caller must pass every entry that is proposed from now on to {@link #onProposed}. */
   RebuildHistory(
       LeaderContext leader,
+      int tenantId,
       int moduleId,
       SequencedSet<String> keys,
       Consumer<StartSearch> onSearchEnded) {
     this.onSearchEnded = onSearchEnded;
     this.leader = leader;
+    this.tenantId = tenantId;
     parser = new HistoryParser(moduleId, new HashSet<>(keys)::contains);
     leader.log().propose();
     tailIndex = leader.replica().getAppliedIndex() + 1;
-    search = new StartSearch(moduleId, keys, tailIndex - 1);
+    search = new StartSearch(tenantId, moduleId, keys, tailIndex - 1);
   }
 
   /** Returns the next event, or null if it {@link #isWaiting} or has returned the newest. */
@@ -161,7 +164,7 @@ final class RebuildHistory {
 
   private void readChunk() {
     isWaiting = true;
-    ChunkReader reader = new ChunkReader(parser, tailIndex - 1);
+    ChunkReader reader = new ChunkReader(tenantId, parser, tailIndex - 1);
     leader
         .replica()
         .readHistory(
@@ -169,8 +172,9 @@ final class RebuildHistory {
             reader,
             () -> {
               chunk.addAll(reader.entries);
-              nextIndex += reader.entryCount;
-              if (reader.entryCount == 0) {
+              if (reader.visitedIndex >= nextIndex) {
+                nextIndex = reader.visitedIndex + 1;
+              } else {
                 // The entry was deleted or damaged after the search had passed it.
                 damage = reader.damage;
                 startsByKey.values().removeIf(start -> start.entryIndex() <= nextIndex);
@@ -245,23 +249,35 @@ final class RebuildHistory {
     tailIndex = index;
   }
 
-  /** Parses consecutive entries, oldest first, on a background thread. */
+  /** Parses the entries of a tenant, oldest first, on a background thread. */
   private static final class ChunkReader implements GroupLog.HistoryVisitor {
     final List<EntryEvents> entries = new ArrayList<>();
-    int entryCount;
+    long visitedIndex;
     @Nullable String damage;
     private final HistoryParser parser;
+    private final int tenantId;
     private final long lastIndex;
     private long eventBytes;
     private long readBytes;
 
-    ChunkReader(HistoryParser parser, long lastIndex) {
+    ChunkReader(int tenantId, HistoryParser parser, long lastIndex) {
+      this.tenantId = tenantId;
       this.parser = parser;
       this.lastIndex = lastIndex;
     }
 
     @Override
+    public int getOwnerId() {
+      return tenantId;
+    }
+
+    @Override
     public boolean visit(LogEntry entry) {
+      // The storage may skip entries in which the tenant has no record, even the last one.
+      visitedIndex = Math.min(entry.index(), lastIndex);
+      if (entry.index() > lastIndex) {
+        return false;
+      }
       List<HistoryEvent> events =
           entry.isCommand()
               ? parser.parseEntry(entry.index(), entry.payload(), entry.type() == LogEntry.COMMAND)
@@ -270,7 +286,6 @@ final class RebuildHistory {
         entries.add(new EntryEvents(new LogPosition(entry.term(), entry.index()), events));
         eventBytes += HistoryEvent.sumSizeBytes(events);
       }
-      entryCount++;
       readBytes += StartSearch.ENTRY_OVERHEAD_BYTES + entry.payload().length;
       return entry.index() < lastIndex
           && eventBytes < MAX_BUFFER_BYTES

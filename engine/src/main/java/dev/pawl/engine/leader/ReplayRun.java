@@ -181,7 +181,7 @@ final class ReplayRun {
 
     Attempt(int moduleId, byte[] stored) {
       this.moduleId = moduleId;
-      history = new InstanceHistory(moduleId, request.key(), maxHistoryBytes);
+      history = new InstanceHistory(tenantId, moduleId, request.key(), maxHistoryBytes);
       storedState = Instances.viewState(stored, new Slice()).toByteArray();
       storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
       leader.log().propose();
@@ -197,7 +197,7 @@ final class ReplayRun {
 
     void unloadHistory() {
       unloadedCount = history.getCheckpoints().size();
-      history = new InstanceHistory(moduleId, request.key(), maxHistoryBytes);
+      history = new InstanceHistory(tenantId, moduleId, request.key(), maxHistoryBytes);
       toUndo = toUndo == null ? null : Collections.emptyIterator();
       trimSteps(MAX_PAUSED_REPLY_BYTES);
     }

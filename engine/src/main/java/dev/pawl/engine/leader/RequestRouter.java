@@ -232,7 +232,7 @@ final class RequestRouter {
       }
       case GetModuleUsage request -> usage.getModuleUsage(call, request.modules());
       case ExchangeQuotaUse request -> call.replyAfterCommit(loans.exchangeUse(request));
-      case GetTotals request -> usage.getTotals(call, request.tenantId());
+      case GetTotals request -> usage.getTotals(call, request);
       case CheckLosses request -> traces.checkLosses(call, request.revision());
       case EvictInstances request ->
           RequestTask.submit(

@@ -34,6 +34,7 @@ final class StartSearch implements GroupLog.HistoryVisitor {
   /** Of all keys together. The search leaves out the last keys to stay within it. */
   static final int MAX_TRAPPED_TIMER_COUNT = 32_768;
 
+  private final int tenantId;
   private final Deque<String> includedKeys;
   private final Map<String, Set<Timer>> trappedTimersByKey = new HashMap<>();
   private final Set<String> remainingKeys;
@@ -44,7 +45,8 @@ final class StartSearch implements GroupLog.HistoryVisitor {
   private int trappedTimerCount;
   private @Nullable String damage;
 
-  StartSearch(int moduleId, SequencedSet<String> keys, long lastIndex) {
+  StartSearch(int tenantId, int moduleId, SequencedSet<String> keys, long lastIndex) {
+    this.tenantId = tenantId;
     includedKeys = new ArrayDeque<>(keys);
     remainingKeys = new HashSet<>(keys);
     parser = new HistoryParser(moduleId, remainingKeys::contains);
@@ -58,6 +60,11 @@ final class StartSearch implements GroupLog.HistoryVisitor {
         nextIndex,
         this,
         () -> onDone.accept(remainingKeys.isEmpty() || readBytes < MAX_READ_BYTES));
+  }
+
+  @Override
+  public int getOwnerId() {
+    return tenantId;
   }
 
   @Override

@@ -8,8 +8,11 @@ import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.VersionCounts;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.FindUndelivered;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
+import dev.pawl.protocol.PartitionRequest.HistoryStart;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.ModuleUsage;
 import dev.pawl.protocol.PartitionRequest.ModuleUsages;
@@ -23,6 +26,8 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /** Reports what a partition holds for its streams. */
 final class UsageRequests {
@@ -69,12 +74,34 @@ final class UsageRequests {
     call.replyAfterConfirmation(new Undelivered(unreadStreamIds, forwardedCount));
   }
 
-  void getTotals(Call call, int tenantId) {
+  void getTotals(Call call, GetTotals request) {
+    int tenantId = request.tenantId();
     call.getPrincipal().require(Principal.Role.READ, tenantId);
-    List<StreamTotals> totals =
-        leader.state().getTotals().list(id -> id == tenantId || tenantId == Principal.ALL_TENANTS);
-    call.reserveReply((long) TOTALS_BYTES * totals.size());
-    call.replyAfterConfirmation(new Totals(totals));
+    IntPredicate tenantFilter = id -> id == tenantId || tenantId == Principal.ALL_TENANTS;
+    if (request.includesHistory()) {
+      leader
+          .replica()
+          .findHistoryStarts(
+              starts ->
+                  call.runOrFail(
+                      () -> replyTotals(call, tenantFilter, listStarts(tenantFilter, starts))));
+    } else {
+      replyTotals(call, tenantFilter, List.of());
+    }
+  }
+
+  private List<HistoryStart> listStarts(IntPredicate tenantFilter, IntToLongFunction starts) {
+    return leader.state().getStreams().select(PartitionRequest.ALL_STREAMS).stream()
+        .filter(stream -> tenantFilter.test(stream.getTenantId()))
+        .map(stream -> new HistoryStart(stream.getId(), starts.applyAsLong(stream.getTenantId())))
+        .filter(start -> start.startMillis() > 0)
+        .toList();
+  }
+
+  private void replyTotals(Call call, IntPredicate tenantFilter, List<HistoryStart> starts) {
+    List<StreamTotals> totals = leader.state().getTotals().list(tenantFilter);
+    call.reserveReply((long) TOTALS_BYTES * (totals.size() + starts.size()));
+    call.replyAfterConfirmation(new Totals(totals, starts));
   }
 
   void getModuleUsage(Call call, List<ModuleId> ids) {

@@ -52,6 +52,21 @@ public final class Checkpoint {
     return this;
   }
 
+  /** Becomes the checkpoint that {@code record} describes. */
+  Checkpoint copyFrom(RecordCursor record, byte[] usedSeed) {
+    moduleId = record.moduleId;
+    generation = record.generation;
+    moduleVersion = record.moduleVersion;
+    flags = record.flags;
+    argument = record.argument;
+    timeMillis = record.callbackTimeMillis;
+    seed = usedSeed;
+    Slice recorded = record.getEffects();
+    effects.truncate(0);
+    effects.writeRaw(recorded.getArray(), recorded.getOffset(), recorded.getLength());
+    return this;
+  }
+
   /** Discards the effects if their buffer is too large to keep for reuse. */
   public void releaseLargeBuffer() {
     if (effects.getSize() > RETAINED_BUFFER_BYTES) {

@@ -172,6 +172,11 @@ public final class EntryWriter {
     return encodeSubject(tenantId, streamId, key, input);
   }
 
+  /** Adds a message that was merged into the last subject's. */
+  void writeMergedInput(Slice input) {
+    input.writeTo(mergedInputs.writeVarint(subjectCount - 1));
+  }
+
   private LogRecord encodeSubject(int tenantId, int streamId, Slice key, Slice input) {
     subjectCount++;
     int flags = getStreamFlag(tenantId, streamId);

@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extracts the {@link HistoryEvent}s of some of a module's instances from log entries. It is
- * thread-safe if {@code keyFilter} is.
+ * Extracts the {@link HistoryEvent}s of some of a module's instances from log entries, or from
+ * their {@link TenantExtracts}. It is thread-safe if {@code keyFilter} is.
  */
 public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
   /**
@@ -25,14 +25,18 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
    */
   public List<HistoryEvent> parseEntry(long entryIndex, byte[] stored, boolean hasInputs) {
     List<HistoryEvent> events = new ArrayList<>();
-    byte[] entry = Format1Entry.translate(stored, 0);
+    WireReader extract = new WireReader(stored);
+    boolean isExtract = (byte) extract.readByte() == TenantExtracts.FORMAT;
+    WireReader recordIndexes = new WireReader(isExtract ? extract.readSized() : Bytes.EMPTY);
+    byte[] entry = isExtract ? extract.readSized() : Format1Entry.translate(stored, 0);
     RecordCursor record = new RecordCursor().openEntry(entry);
     InputCursor inputs = new InputCursor(entry);
-    for (int recordIndex = 0; record.advance(); recordIndex++) {
+    for (int recordCount = 0; record.advance(); recordCount++) {
+      int recordIndex = isExtract ? recordIndexes.readCount() : recordCount;
       if (hasInputs) {
         inputs.follow(record);
       }
-      if (!record.isInstanceRecord() || record.getModuleId() != moduleId) {
+      if (!hasEvents(record) || record.getModuleId() != moduleId) {
         continue;
       }
       String key = record.getKey().decodeText();
@@ -40,9 +44,7 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
         continue;
       }
       Location location = new Location(entryIndex, recordIndex);
-      if (record.getType() == RecordType.PUT
-          || record.getType() == RecordType.RESET
-          || record.getGeneration() == 0) {
+      if (isStart(record)) {
         events.add(readStart(key, location, record));
       }
       if (record.getType() == RecordType.CHECKPOINT && hasInputs) {
@@ -58,6 +60,17 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
       }
     }
     return events;
+  }
+
+  static boolean hasEvents(RecordCursor record) {
+    return record.isInstanceRecord()
+        && (record.getType() == RecordType.CHECKPOINT || isStart(record));
+  }
+
+  private static boolean isStart(RecordCursor record) {
+    return record.getType() == RecordType.PUT
+        || record.getType() == RecordType.RESET
+        || record.getGeneration() == 0;
   }
 
   private static @Nullable Timer findTrappedTimer(RecordCursor record) {

@@ -6,6 +6,7 @@ import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class InputCursor {
   }
 
   private byte[] readSeed(int sizeBytes) {
+    if (sizeBytes == 0) {
+      return Bytes.EMPTY;
+    }
     int offset = reader.skip(sizeBytes);
     return Arrays.copyOfRange(reader.getArray(), offset, offset + sizeBytes);
   }
@@ -45,12 +49,25 @@ public final class InputCursor {
 
   /** Returns the invocations that followed, and whose deltas {@code checkpoint} includes. */
   public List<Invocation> copyMergedInvocations(RecordCursor checkpoint) {
+    return getMergedPayloads().stream().map(input -> createInvocation(checkpoint, input)).toList();
+  }
+
+  /** Returns the current subject's payload. */
+  Slice getPayload() {
+    return payload;
+  }
+
+  /** Returns the payloads of the messages that were merged into the current subject's. */
+  List<Slice> getMergedPayloads() {
     if (mergedPayloadsBySubject == null) {
       mergedPayloadsBySubject = readMergedPayloads(reader.getArray());
     }
-    return mergedPayloadsBySubject.getOrDefault(subjectIndex, List.of()).stream()
-        .map(input -> createInvocation(checkpoint, input))
-        .toList();
+    return mergedPayloadsBySubject.getOrDefault(subjectIndex, List.of());
+  }
+
+  /** Returns the current checkpoint's seed. */
+  byte[] getSeed() {
+    return seed;
   }
 
   /** They follow the inputs of the last record. */
@@ -60,12 +77,20 @@ public final class InputCursor {
       inputs.follow(record);
     }
     Int2ObjectHashMap<List<Slice>> payloadsBySubject = new Int2ObjectHashMap<>();
-    while (inputs.reader.hasRemaining()) {
-      payloadsBySubject
-          .computeIfAbsent(inputs.reader.readCount(), (int _) -> new ArrayList<>())
-          .add(new Slice().readFrom(inputs.reader));
-    }
+    inputs.visitMergedPayloads(
+        (merged, subject) ->
+            payloadsBySubject
+                .computeIfAbsent(subject, (int _) -> new ArrayList<>())
+                .add(new Slice().wrap(merged)));
     return payloadsBySubject;
+  }
+
+  /** Passes a reused view of each, and its subject's index. Call it after the last record. */
+  void visitMergedPayloads(ObjIntConsumer<Slice> visitor) {
+    while (reader.hasRemaining()) {
+      int subject = reader.readCount();
+      visitor.accept(payload.readFrom(reader), subject);
+    }
   }
 
   private Invocation createInvocation(RecordCursor checkpoint, Slice input) {

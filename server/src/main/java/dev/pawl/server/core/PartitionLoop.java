@@ -6,6 +6,7 @@ import dev.pawl.control.rpc.Responder;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.ForwardSession;
+import dev.pawl.engine.log.TenantExtracts;
 import dev.pawl.engine.metrics.Counter;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.ClientSession;
@@ -127,6 +128,9 @@ final class PartitionLoop implements NodeLoop {
     forwarding.setCatalog(catalog);
     if (catalog.isEnabled(ClusterFeature.MEMORY_REPORTS)) {
       host.enableMemoryReports(engine.getMemory()::getTenantLimitPermille);
+    }
+    if (catalog.isEnabled(ClusterFeature.HISTORY_EXTRACTS)) {
+      resources.storage().setHistorySplitter(new TenantExtracts());
     }
     if (catalog.getRevision() > revision) {
       revision = catalog.getRevision();

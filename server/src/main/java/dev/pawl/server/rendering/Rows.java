@@ -192,7 +192,8 @@ public final class Rows {
         .add("dead_letter_count", usage.deadLetterCount())
         .add("failed_upgrade_count", usage.failedUpgradeCount())
         .add("applied_message_count", source.totals().appliedMessageCount())
-        .add("fuel_used", source.totals().fuelUsed());
+        .add("fuel_used", source.totals().fuelUsed())
+        .addTime("history_start", source.historyStartMillis());
   }
 
   /** Omits the steps. */

@@ -1292,12 +1292,13 @@ components:
         streams: { type: array, items: { $ref: "#/components/schemas/Usage" } }
     Usage:
       type: object
-      required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, failed_upgrade_count, applied_message_count, fuel_used]
+      required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, failed_upgrade_count, applied_message_count, fuel_used, history_start_millis]
       properties:
         tenant: { type: string, description: "Present in the usage of all tenants." }
         stream: { type: [string, "null"], description: "Null for the totals of the removed streams." }
         applied_message_count: { type: integer, format: int64 }
         fuel_used: { type: integer, format: int64 }
+        history_start_millis: { type: [integer, "null"], format: int64, description: "The time from which the stream's history is whole in every partition. Null if it is known to be whole from the start." }
         instance_count: { type: integer, format: int64 }
         state_bytes: { type: integer, format: int64 }
         timer_count: { type: integer, format: int64 }

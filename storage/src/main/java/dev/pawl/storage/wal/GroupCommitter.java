@@ -49,6 +49,7 @@ final class GroupCommitter {
   private final RestartMarker restartMarker;
   private final SparePool spares;
   private final SegmentReclaimer reclaimer;
+  private final OwnerUsage ownerUsage;
   private final CommitPacer pacer;
   private final Threads threads;
   private final Duration maxSegmentSpan;
@@ -72,6 +73,7 @@ final class GroupCommitter {
       RestartMarker restartMarker,
       SparePool spares,
       SegmentReclaimer reclaimer,
+      OwnerUsage ownerUsage,
       StorageConfig config,
       StorageContext context) {
     maxSegmentSpan = config.getMaxSegmentSpan();
@@ -86,6 +88,7 @@ final class GroupCommitter {
     this.restartMarker = restartMarker;
     this.spares = spares;
     this.reclaimer = reclaimer;
+    this.ownerUsage = ownerUsage;
     segmentStartNanos = clock.getMonotonicNanos();
     windowAdvanceNanos = segmentStartNanos;
     pacer = new CommitPacer(segmentStartNanos);
@@ -209,6 +212,9 @@ final class GroupCommitter {
     if (sealDeadlineNanos == NEVER) {
       sealDeadlineNanos = clock.getMonotonicNanos() + maxSegmentSpan.toNanos();
     }
+    if (record instanceof WalRecord.Entry added) {
+      ownerUsage.addEntry(added.groupId(), added.entry(), writer.getSegmentNumber());
+    }
     writer.addRecord(record, index.getGroup(record.groupId()));
   }
 
@@ -243,6 +249,7 @@ final class GroupCommitter {
     advanceWindow(storeSequence);
     writer.startNextSegment(index);
     segments.sealActive(sizeBytes, isRecovered ? recoveredWriteMillis : clock.getEpochMillis());
+    ownerUsage.onSegmentSealed(sizeBytes, writer.getSegmentNumber(), segments.getFirstNumber());
     window.onSegmentStarted();
     onCheckpointAdded();
   }

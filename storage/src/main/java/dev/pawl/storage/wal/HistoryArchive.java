@@ -85,6 +85,7 @@ final class HistoryArchive {
   private final Path directory;
   private final FileSystem files;
   private final Segments segments;
+  private final HistoryExtracts extracts;
   private final ExpiryClock expiryClock;
   private final StorageConfig config;
   private final StorageContext context;
@@ -104,11 +105,13 @@ final class HistoryArchive {
   HistoryArchive(
       WalDirectory directory,
       Segments segments,
+      HistoryExtracts extracts,
       ExpiryClock expiryClock,
       StorageConfig config,
       StorageContext context) {
     this.directory = directory.path();
     this.segments = segments;
+    this.extracts = extracts;
     this.expiryClock = expiryClock;
     this.config = config;
     this.context = context;
@@ -367,7 +370,8 @@ final class HistoryArchive {
   private boolean isExpired(ChunkFile file, long addedBytes, boolean lacksSpace) {
     boolean isOverBudget =
         lacksSpace
-            || segments.getSealedSizeBytes() + getSizeBytes() + addedBytes > config.historyBytes();
+            || segments.getSealedSizeBytes() + extracts.getSizeBytes() + getSizeBytes() + addedBytes
+                > config.historyBytes();
     return expiryClock.getEpochMillis() - file.writeMillis() >= config.historyAge().toMillis()
         || (isOverBudget && file.writeMillis() <= getSegmentMillis(segments.getFirstNumber()));
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,28 @@ final class HistoryCursor {
     this.archive = archive;
     walCursor = new EntryCursor(group, reader);
     lastRangeStartIndex = group.getState().getRangeStartIndexes().stream().findFirst().orElse(0L);
+  }
+
+  long getLastRangeStartIndex() {
+    return lastRangeStartIndex;
+  }
+
+  /**
+   * Returns the first entry from {@code minIndex} on whose segment is retained, or the index after
+   * the last. {@code minIndex} is in the last range.
+   */
+  long findFirstIndexInWal(long minIndex) throws IOException {
+    long low = minIndex;
+    long high = group.getState().getLastIndex() + 1;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (findInWal(middle) == null) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** Returns the entry at {@code index}, or null if it is not retained. */
@@ -97,6 +120,21 @@ final class HistoryCursor {
     }
     writeMillis = file.writeMillis();
     return loadedEntries.isEmpty() ? null : loadedEntries.get((int) (index - file.firstIndex()));
+  }
+
+  /** See {@link dev.pawl.storage.GroupLog#findHistoryStarts}. */
+  IntToLongFunction findStartMillisByOwner(HistoryExtracts extracts) throws IOException {
+    long firstIndex = getFiles().gapSuccessorIndexes().stream().findFirst().orElse(1L);
+    if (find(firstIndex) != null) {
+      long startMillis = firstIndex == 1 ? 0 : writeMillis;
+      return _ -> startMillis;
+    }
+    long walStartMillis = extracts.getWalStartMillis();
+    return ownerId -> {
+      // A later range may have started at any time of the chain.
+      HistoryExtracts.Chain chain = lastRangeStartIndex == 1 ? extracts.findChain(ownerId) : null;
+      return chain == null ? walStartMillis : Math.min(walStartMillis, chain.startMillis());
+    };
   }
 
   /** See {@link dev.pawl.storage.GroupLog#findHistoryGap}. */

@@ -20,6 +20,7 @@ final class SegmentReclaimer {
   private final BackdateMarkers backdateMarkers;
   private final FutureSegments futureSegments;
   private final HistoryArchive archive;
+  private final HistoryExtracts extracts;
   private final SparePool spares;
   private final SegmentTrimmer trimmer;
   private final Volume volume;
@@ -40,6 +41,7 @@ final class SegmentReclaimer {
       FirstSegmentMarker marker,
       BackdateMarkers backdateMarkers,
       HistoryArchive archive,
+      HistoryExtracts extracts,
       SparePool spares,
       SegmentTrimmer trimmer,
       ExpiryClock expiryClock,
@@ -51,6 +53,7 @@ final class SegmentReclaimer {
     this.backdateMarkers = backdateMarkers;
     futureSegments = new FutureSegments(segments, config.historyAge(), context.clock());
     this.archive = archive;
+    this.extracts = extracts;
     this.spares = spares;
     this.volume = context.volume();
     this.clock = context.clock();
@@ -104,7 +107,8 @@ final class SegmentReclaimer {
     }
 
     archive.removeExpiredFiles();
-    long sizeBytes = segments.getSealedSizeBytes() + archive.getSizeBytes();
+    long sizeBytes =
+        segments.getSealedSizeBytes() + archive.getSizeBytes() + extracts.getSizeBytes();
     long firstByAge =
         segments.findFirstWrittenAfter(
             expiryClock.getEpochMillis() - config.historyAge().toMillis());
@@ -116,22 +120,59 @@ final class SegmentReclaimer {
       sampledFirstByAge = firstByAge;
       sampleNanos = nowNanos;
     }
-    long excessBytes = Math.max(sizeBytes - config.historyBytes(), volume.getHistoryDeficitBytes());
-    long keptNumber = Math.max(firstByAge, findFirstAfterFreeing(excessBytes));
+    extracts.createManifestIfAbsent();
+    long overBudgetBytes = extracts.isAwaitingSplitter() ? 0 : sizeBytes - config.historyBytes();
+    long excessBytes = Math.max(overBudgetBytes, volume.getHistoryDeficitBytes());
+    removeSegmentsBefore(Math.max(firstByAge, findFirstAfterFreeing(excessBytes)), firstByAge);
+    removeExpiredExtracts();
+    backdateMarkers.deleteMarkersBefore(extracts.getFirstSegmentNumber());
+  }
+
+  /** A round ends early if extraction is slow, so that the next one sees current values. */
+  private void removeSegmentsBefore(long keptNumber, long firstByAge) throws IOException {
+    long endNumber = Math.min(keptNumber, segments.getLogStartNumber());
     long oldFirstNumber = segments.getFirstNumber();
-    long firstNumber = segments.removeHistoryBefore(keptNumber);
+    long deadlineNanos = clock.getMonotonicNanos() + INTERVAL.toNanos();
+    long firstNumber = oldFirstNumber;
+    for (; firstNumber < endNumber; firstNumber++) {
+      boolean keepsLightOwners = firstNumber >= firstByAge && volume.getLogDeficitBytes() <= 0;
+      if (keepsLightOwners && clock.getMonotonicNanos() > deadlineNanos) {
+        wakeUp();
+        break;
+      }
+      long writeMillis = Math.min(segments.getLastWriteMillis(firstNumber), clock.getEpochMillis());
+      extracts.extractSegment(firstNumber, writeMillis, keepsLightOwners);
+      segments.removeFirst();
+    }
     if (firstNumber > oldFirstNumber) {
       marker.recordNumber(firstNumber);
     }
+    long staleNanos = clock.getMonotonicNanos() + config.getMaxStaleAge().toNanos();
     for (long number = oldFirstNumber; number < firstNumber; number++) {
-      spares.recycleOrDelete(
-          directory.getSegmentPath(number), nowNanos + config.getMaxStaleAge().toNanos());
+      spares.recycleOrDelete(directory.getSegmentPath(number), staleNanos);
       if (marker.findNumber().isEmpty()) {
         // Without a marker, a gap that a power loss leaves would count as damage.
         directory.sync();
       }
     }
-    backdateMarkers.deleteMarkersBefore(firstNumber);
+  }
+
+  /** An extract expires as its segment would have, and goes before a group must flush for space. */
+  private void removeExpiredExtracts() throws IOException {
+    long cutoffMillis = expiryClock.getEpochMillis() - config.historyAge().toMillis();
+    // The age of a file with a date in the future is unknown.
+    long maxMillis =
+        expiryClock.isWallClockConfirmed()
+            ? clock.getEpochMillis() + config.getPurgeInterval().toMillis()
+            : Long.MAX_VALUE;
+    boolean lacksSpace = volume.getLogDeficitBytes() > 0;
+    extracts.deleteThroughLast(
+        file ->
+            lacksSpace
+                || file.writeMillis() > maxMillis
+                || backdateMarkers.limitWriteMillis(file.getSegmentNumber(), file.writeMillis())
+                    <= cutoffMillis);
+    extracts.compactIfOverBudget(() -> stopped);
   }
 
   private long findFirstAfterFreeing(long bytes) {

@@ -75,22 +75,11 @@ final class SegmentVerifier implements Scrubber.Pass {
   private void verifyFrames(Scrubber scrubber, SegmentFormat.Header header, int endOffset)
       throws IOException {
     Path path = directory.getSegmentPath(header.segmentNumber());
-    byte[] bytes = Bytes.EMPTY;
-    int bytesOffset = 0;
-    int offset = FIRST_FRAME_OFFSET;
-    while (offset < endOffset && scrubber.isRunning()) {
-      long stamp = header.getStamp(offset);
-      if (offset >= bytesOffset + bytes.length) {
-        bytes = scrubber.readBytes(path, offset, Math.min(Scrubber.READ_BYTES, endOffset - offset));
-        bytesOffset = offset;
-      }
-      int frameBytes = SegmentFormat.getFrameBytes(bytes, offset - bytesOffset, stamp, header);
-      if (offset + frameBytes > bytesOffset + bytes.length) {
-        bytes = scrubber.readBytes(path, offset, frameBytes);
-        bytesOffset = offset;
-      }
-      checkFrame(bytes, offset - bytesOffset, header, offset);
-      offset += SegmentFormat.roundUpToBlock(frameBytes);
+    SegmentFrames frames =
+        new SegmentFrames(
+            path, header, endOffset, (offset, length) -> scrubber.readBytes(path, offset, length));
+    while (frames.hasNextFrame() && scrubber.isRunning()) {
+      frames.readFrame();
     }
   }
 }

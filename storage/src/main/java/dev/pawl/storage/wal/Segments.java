@@ -135,13 +135,17 @@ final class Segments {
         + sealedSegments.stream().takeWhile(s -> s.lastWriteMillis <= cutoffMillis).count();
   }
 
-  /** Removes the history before {@code keptNumber}, and returns the number of the first segment. */
-  synchronized long removeHistoryBefore(long keptNumber) {
-    long number = Math.max(firstNumber, Math.min(keptNumber, logStartNumber));
-    sealedSegments.subList(0, (int) (number - firstNumber)).clear();
-    damagedNumbers.headSet(number).clear();
-    firstNumber = number;
-    return number;
+  /** Returns the first segment that is not history. */
+  synchronized long getLogStartNumber() {
+    return logStartNumber;
+  }
+
+  /** Removes the oldest segment, which must be history. */
+  synchronized void removeFirst() {
+    long number = firstNumber;
+    sealedSegments.removeFirst();
+    damagedNumbers.remove(number);
+    firstNumber = number + 1;
   }
 
   /** Returns {@code nowMillis} for a segment that is not sealed, and 0 for one that is removed. */

@@ -1,5 +1,6 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.storage.HistorySplitter;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.ExpiryClock;
@@ -49,6 +50,8 @@ public final class Wal implements Closeable {
   private final GroupCommitter committer;
   private final WalReaders readers;
   private final HistoryArchive archive;
+  private final OwnerUsage ownerUsage;
+  private final HistoryExtracts extracts;
   private final Scrubber scrubber;
 
   /** Recovers the WAL in {@code path}. Nothing is written yet, and no thread starts. */
@@ -96,7 +99,16 @@ public final class Wal implements Closeable {
         new ExpiryClock(context.clock(), oldestWriteMillis, config.getPurgeInterval().dividedBy(2));
     SegmentTrimmer trimmer = new SegmentTrimmer(directory, segments, writer::getDurablePosition);
 
-    archive = new HistoryArchive(directory, segments, expiryClock, config, context);
+    ownerUsage = new OwnerUsage(Math.max(config.historyBytes(), config.logBytes()));
+    extracts =
+        new HistoryExtracts(
+            directory,
+            segments,
+            ownerUsage,
+            owner.directoryId(),
+            config.historyBytes(),
+            context.clock());
+    archive = new HistoryArchive(directory, segments, extracts, expiryClock, config, context);
     reclaimer =
         new SegmentReclaimer(
             directory,
@@ -104,6 +116,7 @@ public final class Wal implements Closeable {
             recovery.marker(),
             recovery.backdateMarkers(),
             archive,
+            extracts,
             spares,
             trimmer,
             expiryClock,
@@ -112,10 +125,24 @@ public final class Wal implements Closeable {
     LogWindow window = new LogWindow(recovery, config.logBytes());
     committer =
         new GroupCommitter(
-            recovery, window, writer, restartMarker, spares, reclaimer, config, context);
+            recovery,
+            window,
+            writer,
+            restartMarker,
+            spares,
+            reclaimer,
+            ownerUsage,
+            config,
+            context);
     readers =
         new WalReaders(
-            directory, segments, archive, owner.directoryId(), config.logBytes(), context);
+            directory,
+            segments,
+            archive,
+            extracts,
+            owner.directoryId(),
+            config.logBytes(),
+            context);
     scrubber = new Scrubber("wal-scrubber", context);
     for (GroupIndex group : tail.index().getGroups()) {
       unopenedStates.put(group.getGroupId(), group.getState().copy());
@@ -186,6 +213,11 @@ public final class Wal implements Closeable {
     committer.submit(List.of(), () -> {});
   }
 
+  /** See {@link dev.pawl.storage.Storage#setHistorySplitter}. Any thread may call it. */
+  public void setHistorySplitter(HistorySplitter splitter) {
+    ownerUsage.setSplitter(splitter);
+  }
+
   /** See {@link GroupCommitter#onErasure}. */
   public void onErasure(long erasedMillis) {
     committer.onErasure(erasedMillis);
@@ -232,6 +264,7 @@ public final class Wal implements Closeable {
     restartMarker.start();
     tail.index().setFirstSegmentMarked();
     archive.loadFiles();
+    extracts.loadFiles();
     reclaimer.removeExpiredSegments();
   }
 
@@ -269,7 +302,10 @@ public final class Wal implements Closeable {
   }
 
   public long getSizeBytes() {
-    return segments.getSealedSizeBytes() + archive.getSizeBytes() + writer.getCapacityBytes();
+    return segments.getSealedSizeBytes()
+        + archive.getSizeBytes()
+        + extracts.getSizeBytes()
+        + writer.getCapacityBytes();
   }
 
   @Override

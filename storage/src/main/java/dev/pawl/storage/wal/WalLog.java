@@ -8,6 +8,7 @@ import dev.pawl.storage.disk.DamagedDataException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -200,6 +201,15 @@ final class WalLog implements GroupLog {
       wal.copyGroup(
           groupId, group -> wal.getReaders().readHistory(group, fromIndex, visitor, onRead));
     }
+  }
+
+  @Override
+  public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
+    HistoryExtracts extracts = wal.getReaders().getExtracts();
+    queryHistory(
+        cursor -> cursor.findStartMillisByOwner(extracts),
+        _ -> extracts.getWalStartMillis(),
+        callback);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that read entries. History has its own, so a long replay delays no follower. */
 final class WalReaders implements AutoCloseable {
@@ -30,12 +31,17 @@ final class WalReaders implements AutoCloseable {
     T readFrom(HistoryCursor cursor) throws IOException;
   }
 
+  private interface EntrySource {
+    @Nullable LogEntry findEntry(long index) throws IOException;
+  }
+
   private final Threads.Pool logThreads;
   private final Threads.Pool historyThreads;
   private final Prefetcher prefetcher;
   private final WalDirectory directory;
   private final Segments segments;
   private final HistoryArchive archive;
+  private final HistoryExtracts extracts;
   private final long walId;
   private final BackgroundTasks tasks;
   private volatile boolean closed;
@@ -44,12 +50,14 @@ final class WalReaders implements AutoCloseable {
       WalDirectory directory,
       Segments segments,
       HistoryArchive archive,
+      HistoryExtracts extracts,
       long walId,
       long logBytes,
       StorageContext context) {
     this.directory = directory;
     this.segments = segments;
     this.archive = archive;
+    this.extracts = extracts;
     this.walId = walId;
     tasks = context.tasks();
     logThreads = context.threads().createPool("wal-reader", 4);
@@ -90,19 +98,29 @@ final class WalReaders implements AutoCloseable {
         historyThreads,
         () -> {
           try (RecordReader reader = new RecordReader(directory, segments, walId, null)) {
-            HistoryCursor cursor = new HistoryCursor(group, reader, archive, segments);
-            LogEntry entry = cursor.find(fromIndex);
+            EntrySource source = openSource(group, reader, visitor, fromIndex);
+            LogEntry entry = source.findEntry(fromIndex);
             while (entry != null && visitor.visit(entry)) {
               if (closed) {
                 return;
               }
-              entry = cursor.find(visitor.getNextIndex(entry.index()));
+              entry = source.findEntry(visitor.getNextIndex(entry.index()));
             }
           } catch (IOException error) {
             visitor.onDamage(String.valueOf(error.getMessage()));
           }
           onDone.run();
         });
+  }
+
+  private EntrySource openSource(
+      GroupIndex group, RecordReader reader, GroupLog.HistoryVisitor visitor, long fromIndex) {
+    HistoryCursor cursor = new HistoryCursor(group, reader, archive, segments);
+    if (visitor.getOwnerId() == GroupLog.HistoryVisitor.ALL_OWNERS) {
+      return cursor::find;
+    }
+    boolean isAscending = visitor.getNextIndex(fromIndex) > fromIndex;
+    return new ExtractCursor(group, cursor, extracts, visitor.getOwnerId(), isAscending)::findNext;
   }
 
   /** Passes {@code fallback} if the history is damaged, which a replay of it reports. */
@@ -122,6 +140,10 @@ final class WalReaders implements AutoCloseable {
 
   void importHistory(HistoryArchive.Key key, HistoryChunk chunk, Consumer<ImportResult> callback) {
     submit(historyThreads, () -> callback.accept(archive.addChunk(key, chunk)));
+  }
+
+  HistoryExtracts getExtracts() {
+    return extracts;
   }
 
   HistoryArchive getArchive() {

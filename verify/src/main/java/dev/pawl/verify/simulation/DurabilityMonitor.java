@@ -3,6 +3,7 @@ package dev.pawl.verify.simulation;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MonotonicTime;
 import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.HistorySplitter;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.SnapshotStore;
 import dev.pawl.storage.Storage;
@@ -39,6 +40,7 @@ final class DurabilityMonitor {
 
   private final Environment environment;
   private final HistoryMonitor history;
+  private final TenantHistoryMonitor tenantHistory = new TenantHistoryMonitor();
   private final Map<EntryId, List<Copies>> copiesByEntry = new HashMap<>();
   private final Map<List<Integer>, SnapshotStore> storesByNodeAndGroup = new HashMap<>();
   private final Map<List<Integer>, GroupLog> logsByNodeAndGroup = new HashMap<>();
@@ -52,6 +54,10 @@ final class DurabilityMonitor {
 
   Storage monitor(int nodeId, Storage storage) {
     return new MonitoredStorage(nodeId, storage);
+  }
+
+  TenantHistoryMonitor getTenantHistory() {
+    return tenantHistory;
   }
 
   /** Returns the store of an open replica. */
@@ -136,6 +142,7 @@ final class DurabilityMonitor {
 
     private void recordAppend(int groupId, LogEntry entry) {
       history.onAppend(groupId, entry);
+      tenantHistory.onAppend(groupId, entry);
       List<Copies> entryCopies =
           copiesByEntry.computeIfAbsent(
               new EntryId(groupId, entry.index(), entry.term()), _ -> findCopies(entry.payload()));
@@ -211,6 +218,11 @@ final class DurabilityMonitor {
     @Override
     public boolean isIntakeRateExceeded(MonotonicTime now) {
       return storage.isIntakeRateExceeded(now);
+    }
+
+    @Override
+    public void setHistorySplitter(HistorySplitter splitter) {
+      storage.setHistorySplitter(splitter);
     }
 
     @Override

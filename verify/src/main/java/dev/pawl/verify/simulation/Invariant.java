@@ -55,7 +55,10 @@ public enum Invariant {
    */
   RECORDED_TIME,
   REPLAY_MATCHES,
-  /** A node removes history only for its age, for the size budget or for lack of space. */
+  /**
+   * A node removes history only for its age, for the size budget or for lack of space, and has what
+   * it reports as retained.
+   */
   HISTORY_IS_RETAINED,
   /** A rebuild yields the state that its version computes from all of the instance's inputs. */
   REBUILD_MATCHES,

@@ -6,6 +6,7 @@ import dev.pawl.storage.HistoryGap;
 import dev.pawl.storage.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,11 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend, Runnable onOverBu
   @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
     log.read(fromIndex, maxBytes, callback);
+  }
+
+  @Override
+  public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
+    log.findHistoryStarts(callback);
   }
 
   @Override

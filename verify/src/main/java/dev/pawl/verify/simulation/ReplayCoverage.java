@@ -63,6 +63,19 @@ final class ReplayCoverage {
     }
   }
 
+  /** Checks what each voter would give the replays and rebuilds of each tenant. */
+  void checkTenantHistories(int partition) {
+    TenantHistoryMonitor monitor = cluster.getDurability().getTenantHistory();
+    for (int nodeId : awaitVoterIds(partition)) {
+      GroupLog log = cluster.getDurability().getLog(nodeId, partition);
+      for (int tenantId : monitor.getTenantIds()) {
+        pendingCount++;
+        monitor.checkHistory(nodeId, partition, tenantId, log, () -> pendingCount--);
+      }
+    }
+    waitForPendingOperations("a read of the tenants' history of partition " + partition);
+  }
+
   /** Hangs the disks under some replays, which are otherwise too short for a second page. */
   void checkPagedReplays(Topology topology) {
     for (int count = 0; count < PAGED_REPLAY_COUNT; count++) {

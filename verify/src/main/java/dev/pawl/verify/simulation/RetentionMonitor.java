@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.Checksums;
+import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,7 @@ final class RetentionMonitor {
   private static final Path WAL_DIRECTORY = SimulatedDisk.DIRECTORY.resolve("data/wal");
   private static final String SEGMENT_SUFFIX = ".wal";
   private static final String CHUNK_SUFFIX = ".history";
+  private static final String EXTRACT_SUFFIX = ".extract";
   private static final Pattern CHUNK_NAME = Pattern.compile("(?:\\d+-){6}(\\d+)\\.history");
   private static final Pattern QUARANTINED_PATH = Pattern.compile("damaged-\\d+/[^/]+");
   private static final Pattern BACKDATE_MARKER_NAME = Pattern.compile("backdate-(\\d+)-(-?\\d+)");
@@ -70,7 +72,7 @@ final class RetentionMonitor {
       return;
     }
     history.onHistoryExpired();
-    long sizeBytes = sumBytes(segments) + sumBytes(filterBySuffix(files, CHUNK_SUFFIX));
+    long sizeBytes = sumBytes(segments) + sumOtherHistoryBytes(files);
     long maxAgeMillis = getMaxAgeMillis(getWriteMillis(path, files));
     if (!exceedsBudget(sizeBytes, maxAgeMillis)) {
       Violation violation =
@@ -88,11 +90,17 @@ final class RetentionMonitor {
   /** A node stops reading expired history some time before it removes those files. */
   boolean mayHaveExpiredHistory() {
     List<Path> files = machine.getDisk().listFiles(WAL_DIRECTORY);
-    long sizeBytes =
-        sumBytes(filterBySuffix(files, SEGMENT_SUFFIX))
-            + sumBytes(filterBySuffix(files, CHUNK_SUFFIX));
+    long sizeBytes = sumBytes(filterBySuffix(files, SEGMENT_SUFFIX)) + sumOtherHistoryBytes(files);
     return machine.getDisk().hasLackedSpace()
         || exceedsBudget(sizeBytes, getMaxAgeMillis(startMillis));
+  }
+
+  /** An extract counts in whole blocks. */
+  private long sumOtherHistoryBytes(List<Path> files) {
+    List<Path> extracts = filterBySuffix(files, EXTRACT_SUFFIX);
+    return sumBytes(filterBySuffix(files, CHUNK_SUFFIX))
+        + sumBytes(extracts)
+        + (long) FileSystem.BLOCK_BYTES * extracts.size();
   }
 
   private boolean exceedsBudget(long sizeBytes, long ageMillis) {

@@ -223,6 +223,7 @@ public final class Simulation {
         .limit(REPLAYS_PER_PARTITION)
         .map(id -> new ReplayInstance(id.streamId(), id.module(), id.key()))
         .forEach(request -> coverage.checkReplay(request, /* mayBeAbsent= */ true));
+    coverage.checkTenantHistories(partition);
   }
 
   private Topology createStreams() {

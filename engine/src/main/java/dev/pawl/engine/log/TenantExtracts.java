@@ -1,0 +1,147 @@
+package dev.pawl.engine.log;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.replication.ReplicaHost;
+import dev.pawl.storage.HistorySplitter;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Splits an entry into an <i>extract</i> for each tenant, which has the records from which {@link
+ * HistoryParser} makes events, and their inputs. No replica can apply it.
+ *
+ * <pre>
+ * | {@link #FORMAT} u8 | sized: each record's index in the whole entry | sized: entry |
+ * </pre>
+ */
+public final class TenantExtracts implements HistorySplitter {
+  /** Is no format version of an entry. */
+  static final byte FORMAT = (byte) 0x81;
+
+  /** An estimate for the fields of a record. */
+  private static final int RECORD_BYTES = 12;
+
+  /** An estimate for the fields of a merged message. */
+  private static final int MERGED_BYTES = 3;
+
+  /** An estimate for the headers of an extract. */
+  private static final int EXTRACT_BYTES = 48;
+
+  @Override
+  public void measureCommand(int groupId, byte[] payload, SizeConsumer sizes) {
+    if (groupId == ReplicaHost.CATALOG_GROUP_ID) {
+      return;
+    }
+    byte[] entry = Format1Entry.translate(payload, 0);
+    InputCursor inputs = new InputCursor(entry);
+    IntArrayList subjectTenantIds = new IntArrayList();
+    int tenantId = -1;
+    int sizeBytes = 0;
+    for (RecordCursor record = new RecordCursor().openEntry(entry); record.advance(); ) {
+      inputs.follow(record);
+      if (record.getType() == RecordType.SUBJECT) {
+        if (record.tenantId != tenantId) {
+          reportSize(sizes, tenantId, sizeBytes);
+          tenantId = record.tenantId;
+          sizeBytes = EXTRACT_BYTES;
+        }
+        sizeBytes += record.keyLength + inputs.getPayload().getLength();
+        subjectTenantIds.addInt(tenantId);
+      } else if (HistoryParser.hasEvents(record)) {
+        sizeBytes += RECORD_BYTES + (hasEffects(record) ? record.effectsLength : 0);
+      }
+    }
+    reportSize(sizes, tenantId, sizeBytes);
+    inputs.visitMergedPayloads(
+        (merged, subject) ->
+            sizes.addBytes(subjectTenantIds.getInt(subject), MERGED_BYTES + merged.getLength()));
+  }
+
+  private static void reportSize(SizeConsumer sizes, int tenantId, int sizeBytes) {
+    if (tenantId >= 0) {
+      sizes.addBytes(tenantId, sizeBytes);
+    }
+  }
+
+  private static boolean hasEffects(RecordCursor record) {
+    return record.getType() == RecordType.CHECKPOINT || record.getType() == RecordType.PUT;
+  }
+
+  @Override
+  public Map<Integer, byte[]> splitCommand(int groupId, byte[] payload, IntPredicate ownerFilter) {
+    Map<Integer, byte[]> extractsByTenantId = new TreeMap<>();
+    if (groupId == ReplicaHost.CATALOG_GROUP_ID) {
+      return extractsByTenantId;
+    }
+    byte[] entry = Format1Entry.translate(payload, 0);
+    Map<Integer, ExtractWriter> writersByTenantId = new TreeMap<>();
+    RecordCursor record = new RecordCursor().openEntry(entry);
+    InputCursor inputs = new InputCursor(entry);
+    ExtractWriter writer = null;
+    for (int recordIndex = 0; record.advance(); recordIndex++) {
+      inputs.follow(record);
+      if (record.getType() == RecordType.SUBJECT) {
+        writer =
+            ownerFilter.test(record.tenantId)
+                ? writersByTenantId.computeIfAbsent(
+                    record.tenantId, _ -> new ExtractWriter(record.getHeader()))
+                : null;
+      }
+      if (writer != null
+          && (record.getType() == RecordType.SUBJECT || HistoryParser.hasEvents(record))) {
+        writer.addRecord(recordIndex, record, inputs);
+      }
+    }
+    writersByTenantId.forEach((id, extract) -> extractsByTenantId.put(id, extract.toByteArray()));
+    return extractsByTenantId;
+  }
+
+  private static final class ExtractWriter {
+    private final WireWriter recordIndexes = new WireWriter();
+    private final EntryWriter entry = new EntryWriter();
+    private final Checkpoint checkpoint = new Checkpoint();
+
+    ExtractWriter(EntryHeader header) {
+      entry.open(header);
+    }
+
+    void addRecord(int recordIndex, RecordCursor record, InputCursor inputs) {
+      recordIndexes.writeVarint(recordIndex);
+      switch (record.getType()) {
+        case SUBJECT -> {
+          entry.writeSubject(
+              record.tenantId, record.streamId, record.getKey(), inputs.getPayload());
+          inputs.getMergedPayloads().forEach(entry::writeMergedInput);
+        }
+        case CHECKPOINT -> entry.writeCheckpoint(checkpoint.copyFrom(record, inputs.getSeed()));
+        case PUT -> {
+          WireReader effects = new WireReader(record.getEffects().toByteArray());
+          byte[] state = effects.readSized();
+          Slice timers =
+              new Slice().wrap(effects.getArray(), effects.getPosition(), effects.getRemaining());
+          entry.writePut(
+              record.moduleId,
+              record.generation,
+              record.moduleVersion,
+              state,
+              timers,
+              record.isRebuild());
+        }
+        default ->
+            entry.writeInstanceRecord(
+                record.getType(), record.moduleId, record.generation, record.moduleVersion);
+      }
+    }
+
+    byte[] toByteArray() {
+      WireWriter extract = new WireWriter().writeByte(FORMAT);
+      return extract
+          .writeSized(recordIndexes.toByteArray())
+          .writeSized(entry.close())
+          .toByteArray();
+    }
+  }
+}

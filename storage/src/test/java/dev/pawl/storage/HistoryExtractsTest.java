@@ -1,0 +1,394 @@
+package dev.pawl.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Light owners keep their history, and no reader gets a history with a gap. */
+class HistoryExtractsTest {
+  private static final int HISTORY_BYTES = 4 << 20;
+  private static final StorageConfig CONFIG =
+      new StorageConfig(Duration.ofHours(1), HISTORY_BYTES, 1 << 20, Duration.ofMinutes(1));
+  private static final int QUIET = 1;
+  private static final int NOISY = 2;
+  private static final int GROUP = 1;
+  private static final int OTHER_GROUP = 2;
+
+  /** A command is a list of owners, each with a sized part. */
+  private static final class Splitter implements HistorySplitter {
+    int splitCount;
+
+    @Override
+    public void measureCommand(int groupId, byte[] payload, SizeConsumer sizes) {
+      decodeParts(payload).forEach((ownerId, part) -> sizes.addBytes(ownerId, part.length));
+    }
+
+    @Override
+    public Map<Integer, byte[]> splitCommand(int groupId, byte[] payload, IntPredicate filter) {
+      splitCount++;
+      Map<Integer, byte[]> parts = decodeParts(payload);
+      parts.keySet().removeIf(ownerId -> !filter.test(ownerId));
+      parts.replaceAll((ownerId, part) -> encodeParts(Map.of(ownerId, part)));
+      return parts;
+    }
+  }
+
+  private final Splitter splitter = new Splitter();
+  private final Map<Integer, TreeMap<Long, LogEntry>> entriesByGroupId = new HashMap<>();
+  private SimulatedNode node = new SimulatedNode(1);
+  private SplittableRandom random = new SplittableRandom(1);
+  private long term = 1;
+
+  @BeforeEach
+  void startNode() {
+    node.getDisk().setConfig(CONFIG);
+    node.getStorage().setHistorySplitter(splitter);
+  }
+
+  @Test
+  void burstEvictsNoHistoryOfALightOwner() {
+    appendCommands(GROUP, 100, 2_000, _ -> QUIET);
+    appendBurst(OTHER_GROUP);
+    node.restart();
+    node.runFor(Duration.ofSeconds(5));
+    node.getStorage().setHistorySplitter(splitter);
+    appendBurst(OTHER_GROUP);
+
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(100);
+    assertThat(node.readHistory(GROUP, 100)).isEmpty();
+    IntToLongFunction starts = node.awaitResult(node.getLog(GROUP)::findHistoryStarts);
+    assertThat(starts.applyAsLong(QUIET)).isZero();
+    assertThat(starts.applyAsLong(NOISY)).isPositive();
+  }
+
+  @Test
+  void steadyLightOwnerEvictsNoHistoryOfALighterOne() {
+    appendCommands(GROUP, 10, 100, _ -> QUIET);
+    appendCommands(GROUP, 4_000, 10_000, count -> count % 12 == 0 ? 3 : NOISY);
+
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(10);
+    assertThat(checkHistory(GROUP, 3)).isBetween(80, 150);
+    assertThat(getExtractBytes()).isLessThanOrEqualTo(HISTORY_BYTES / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3_000})
+  void equalOwnersCauseNoReadAndNoWrite(int ownerCount) {
+    for (int round = 0; round < 3_000; round++) {
+      Map<Integer, byte[]> parts = new TreeMap<>();
+      for (int count = 0; count < 50; count++) {
+        parts.merge(random.nextInt(ownerCount), new byte[100], (a, _) -> new byte[a.length + 100]);
+      }
+      appendCommand(GROUP, parts);
+      if (round % 20 == 0) {
+        releaseEntries(GROUP);
+      }
+      if (round == 1_500) {
+        splitter.splitCount = 0;
+      }
+    }
+
+    assertThat(node.readHistory(GROUP, 3_000)).hasSizeLessThan(1_000);
+    assertThat(getExtractBytes()).isLessThan(HISTORY_BYTES / 100);
+    if (ownerCount == 1) {
+      assertThat(splitter.splitCount).isZero();
+    }
+  }
+
+  @Test
+  void extractExpiresWithItsSegment() {
+    appendCommands(GROUP, 1, 100, _ -> QUIET);
+    node.runFor(Duration.ofMinutes(30));
+    appendBurst(GROUP);
+    node.runFor(Duration.ofMinutes(29));
+    assertThat(checkHistory(GROUP, QUIET)).isOne();
+
+    node.runFor(Duration.ofMinutes(2));
+
+    assertThat(node.listFiles("data/wal", ".extract")).isEmpty();
+  }
+
+  @Test
+  void lateErasureBackdatesAnExtract() throws IOException {
+    appendCommands(GROUP, 1, 100, _ -> QUIET);
+    appendBurst(GROUP);
+    assertThat(checkHistory(GROUP, QUIET)).isOne();
+    Path first = node.listFiles("data/wal", ".wal").getFirst();
+    long number = Long.parseLong(first.getFileName().toString().replace(".wal", ""));
+    long erasedMillis = node.getEpochMillis() - Duration.ofMinutes(50).toMillis();
+    node.kill();
+    node.getDisk()
+        .createPlatform()
+        .files()
+        .createFile(first.resolveSibling("backdate-" + number + "-" + erasedMillis));
+    node.getStorage().setHistorySplitter(splitter);
+    appendBurst(GROUP);
+    assertThat(checkHistory(GROUP, QUIET)).isOne();
+
+    node.runFor(Duration.ofMinutes(11));
+
+    assertThat(node.listFiles("data/wal", ".extract")).isEmpty();
+  }
+
+  @Test
+  void nodeWithoutASplitterWritesNoNewFile() {
+    node = new SimulatedNode(2);
+    node.getDisk().setConfig(CONFIG);
+    appendCommands(GROUP, 10, 100, _ -> QUIET);
+    appendBurst(GROUP);
+
+    assertThat(checkHistory(GROUP, QUIET)).isZero();
+    assertThat(node.listFiles("data/wal", "")).noneMatch(it -> it.toString().contains("extract"));
+  }
+
+  @Test
+  void damagedExtractIsReported() {
+    appendCommands(GROUP, 1, 100, _ -> QUIET);
+    appendBurst(GROUP);
+    node.getDisk().flipBit(node.listFiles("data/wal", ".extract").getFirst(), 20);
+
+    assertThat(readParts(GROUP, QUIET, node.getLog(GROUP).getLastIndex(), -1).damage)
+        .contains("wrong checksum");
+  }
+
+  @Test
+  @ExpectedFailure(value = "moved-history", message = "parts on the new replica")
+  void newReplicaCopiesTheHistoryOfALightOwner() {
+    appendCommands(GROUP, 10, 100, _ -> QUIET);
+    appendBurst(GROUP);
+    SimulatedNode source = node;
+    LogEntry last = entriesByGroupId.get(GROUP).lastEntry().getValue();
+    node = new SimulatedNode(2);
+    startNode();
+    node.getLog(GROUP).reset(last.index() - 1, term);
+    node.getLog(GROUP).append(last);
+    node.syncLogs();
+    HistoryGap.ImportResult result = HistoryGap.ImportResult.STORED;
+    while (result == HistoryGap.ImportResult.STORED && node.findHistoryGap(GROUP).isPresent()) {
+      HistoryGap gap = node.findHistoryGap(GROUP).orElseThrow();
+      HistoryChunk chunk = source.exportHistory(GROUP, gap, 1 << 20);
+      result = chunk.entries().isEmpty() ? null : node.importHistory(GROUP, gap, chunk);
+    }
+
+    assertThat(checkHistory(GROUP, QUIET)).as("parts on the new replica").isEqualTo(10);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 12);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyReadHasAllPartsFromItsOldestOn(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    node = new SimulatedNode(seed);
+    node.getDisk()
+        .setConfig(CONFIG.withLogBytes(256 << 10).withHistory(CONFIG.historyAge(), 1 << 20));
+    node.getStorage().setHistorySplitter(splitter);
+    int extractCount = 0;
+    for (int step = 0; step < 60; step++) {
+      int groupId = random.nextInt(1, 4);
+      int heavyOwnerId = random.nextInt(8) == 0 ? random.nextInt(6) : 0;
+      appendCommands(
+          groupId,
+          random.nextInt(1, 40),
+          1 << random.nextInt(8, 15),
+          _ -> random.nextInt(15) == 0 ? random.nextInt(6) : heavyOwnerId);
+      injectRandomEvent(groupId);
+      extractCount += node.listFiles("data/wal", ".extract").size();
+      IntStream.range(0, 6).forEach(ownerId -> checkHistory(groupId, ownerId));
+    }
+
+    assertThat(extractCount).isPositive();
+  }
+
+  private void injectRandomEvent(int groupId) throws IOException {
+    GroupLog log = node.getLog(groupId);
+    List<Path> extracts = node.listFiles("data/wal", ".extract");
+    switch (random.nextInt(24)) {
+      case 0, 1, 2 -> {
+        node.restart();
+        node.runFor(Duration.ofMillis(random.nextInt(500)));
+        node.getStorage().setHistorySplitter(splitter);
+        entriesByGroupId.keySet().forEach(this::releaseEntries);
+      }
+      case 3, 4, 5 -> {
+        log.append(createCommand(log.getLastIndex() + 1, createPart(QUIET, 50)));
+        term++;
+        putEntry(groupId, createCommand(log.getLastIndex(), createPart(NOISY, 50)));
+        releaseEntries(groupId);
+      }
+      case 6 -> {
+        log.reset(log.getLastIndex() + 5, ++term);
+        entriesByGroupId.get(groupId).clear();
+        appendCommands(groupId, 1, 50, _ -> QUIET);
+      }
+      case 7 -> {
+        node.getStorage().deleteGroup(groupId);
+        entriesByGroupId.get(groupId).clear();
+        appendCommands(groupId, 1, 50, _ -> QUIET);
+      }
+      case 8 -> {
+        if (!extracts.isEmpty()) {
+          Path lost = extracts.get(random.nextInt(extracts.size()));
+          node.getDisk().createPlatform().files().delete(lost);
+        }
+      }
+      default -> node.runFor(Duration.ofMillis(random.nextInt(500)));
+    }
+  }
+
+  /** Compares reads in both directions with the model, and returns the number of parts. */
+  private int checkHistory(int groupId, int ownerId) {
+    node.runFor(Duration.ofMillis(300));
+    long lastIndex = node.getLog(groupId).getLastIndex();
+    PartCollector descending = readParts(groupId, ownerId, lastIndex, -1);
+    List<String> all = new PartCollector(ownerId, 1).addEntries(entriesByGroupId.get(groupId));
+    int count = descending.parts.size();
+    assertThat(descending.damage).isNull();
+    assertThat(descending.parts.reversed()).isEqualTo(all.subList(all.size() - count, all.size()));
+    long fromIndex = random.nextLong(entriesByGroupId.get(groupId).firstKey(), lastIndex + 1);
+    for (long index : count == 0 ? List.of(fromIndex) : List.of(fromIndex, descending.partIndex)) {
+      PartCollector ascending = readParts(groupId, ownerId, index, 1);
+      if (ascending.visitedIndex > 0 || (count > 0 && index >= descending.partIndex)) {
+        assertThat(ascending.visitedIndex).isEqualTo(lastIndex);
+        assertThat(ascending.parts)
+            .isEqualTo(
+                new PartCollector(ownerId, 1)
+                    .addEntries(entriesByGroupId.get(groupId).tailMap(index)));
+      }
+    }
+    return count;
+  }
+
+  private PartCollector readParts(int groupId, int ownerId, long fromIndex, int step) {
+    PartCollector collector = new PartCollector(ownerId, step);
+    node.awaitCallback(onDone -> node.getLog(groupId).readHistory(fromIndex, collector, onDone));
+    return collector;
+  }
+
+  private void appendBurst(int groupId) {
+    appendCommands(groupId, 3 * HISTORY_BYTES / 20_000, 20_000, _ -> NOISY);
+  }
+
+  private void appendCommands(int groupId, int count, int partBytes, IntUnaryOperator getOwnerId) {
+    for (int index = 0; index < count; index++) {
+      appendCommand(groupId, createPart(getOwnerId.applyAsInt(index), partBytes));
+      if (index % 10 == 9 || index == count - 1) {
+        entriesByGroupId.keySet().forEach(this::releaseEntries);
+      }
+    }
+  }
+
+  private void appendCommand(int groupId, Map<Integer, byte[]> parts) {
+    putEntry(groupId, createCommand(node.getLog(groupId).getLastIndex() + 1, parts));
+  }
+
+  private void putEntry(int groupId, LogEntry entry) {
+    node.getLog(groupId).append(entry);
+    entriesByGroupId.computeIfAbsent(groupId, _ -> new TreeMap<>()).put(entry.index(), entry);
+  }
+
+  private void releaseEntries(int groupId) {
+    node.syncLogs();
+    node.getLog(groupId).release(node.getLog(groupId).getLastIndex());
+    node.runFor(Duration.ofMillis(20));
+  }
+
+  private Map<Integer, byte[]> createPart(int ownerId, int sizeBytes) {
+    byte[] part = new byte[sizeBytes];
+    random.nextBytes(part);
+    return Map.of(ownerId, part);
+  }
+
+  private LogEntry createCommand(long index, Map<Integer, byte[]> parts) {
+    return new LogEntry(index, term, LogEntry.COMMAND, encodeParts(parts));
+  }
+
+  private long getExtractBytes() {
+    return node.listFiles("data/wal", ".extract").stream()
+        .mapToLong(node.getDisk()::getSizeBytes)
+        .sum();
+  }
+
+  private static byte[] encodeParts(Map<Integer, byte[]> parts) {
+    WireWriter writer = new WireWriter();
+    parts.forEach((ownerId, part) -> writer.writeVarint(ownerId).writeSized(part));
+    return writer.toByteArray();
+  }
+
+  private static Map<Integer, byte[]> decodeParts(byte[] payload) {
+    Map<Integer, byte[]> parts = new TreeMap<>();
+    for (WireReader reader = new WireReader(payload); reader.hasRemaining(); ) {
+      parts.put(reader.readCount(), reader.readSized());
+    }
+    return parts;
+  }
+
+  private static final class PartCollector implements GroupLog.HistoryVisitor {
+    final List<String> parts = new ArrayList<>();
+    long visitedIndex;
+    long partIndex;
+    String damage;
+    private final int ownerId;
+    private final int step;
+
+    PartCollector(int ownerId, int step) {
+      this.ownerId = ownerId;
+      this.step = step;
+    }
+
+    List<String> addEntries(Map<Long, LogEntry> entries) {
+      entries.values().forEach(this::visit);
+      return parts;
+    }
+
+    @Override
+    public int getOwnerId() {
+      return ownerId;
+    }
+
+    @Override
+    public boolean visit(LogEntry entry) {
+      visitedIndex = entry.index();
+      byte[] part = decodeParts(entry.payload()).get(ownerId);
+      if (part != null) {
+        partIndex = entry.index();
+        parts.add("%d/%d/%d".formatted(partIndex, entry.term(), Arrays.hashCode(part)));
+      }
+      return true;
+    }
+
+    @Override
+    public long getNextIndex(long index) {
+      return index + step;
+    }
+
+    @Override
+    public void onDamage(String description) {
+      damage = description;
+    }
+  }
+}
