@@ -29,6 +29,23 @@ Its price is a fourth replica during the copy, as in the planned design, and tha
 - **"Nothing older exists"** needs a third state in the response. It travels in the unused time of an empty chunk, so there is one protocol for mixed clusters, in which 0.2.0 never makes that claim.
 - **Damage.** A search that read all history after each chunk would be quadratic. It doubles its stride across segments with no known damage, and skips intact files by their names.
 
+## Restarts beside a dead node
+
+An independent tester replaced two disks in turn, killed the third node, and restarted the other two processes together. Both served, but failed `/readyz` for ever, and the dead node could not be removed, even with `--accept-data-loss`.
+A copied history begins with a gap once it has reached a budget, and only memory knew that the copy had ended there. So each survivor answered "unknown", and both waited for the dead member. Moves leave the same gap.
+
+| Option | Result |
+|---|---|
+| Store the index at which the copy ended | Files expire, so the gap moves up, and no longer matches |
+| Stop waiting for a member after `replace-after-seconds`, or drop every dead node that is being removed | The timeout that this design has removed: an outage of the former replicas would lose their history |
+| **A flag in the hard state, which a reset of the log or damage clears** | Chosen, from cluster version 4. After a restart the copy still asks every member once, so a raised budget is filled, but it waits for none |
+
+Two rules cover the copies that really are incomplete, and those below version 4. A copy whose last round found nothing to store, and whose silent members have sent no frame for 5 s, does not fail `/readyz`. It fails again at such a member's first frame.
+And an accepted loss ends the wait for that member, until its next frame. So a removal waits for the operator only if the dead node may hold the only copy of some history.
+Damage is counted per node, so it clears the flag of each replica there that has a gap. If both survivors have damage, the removal needs that acceptance too.
+
+All four cases of `DeadHistorySourceTest` failed before the change. The hard state's version 3, which no release has written, gains two bytes.
+
 ## Suspected bugs
 
 All showed when their old behavior was planted; the second table has the tests.

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param membershipEntries the recent membership entries, so that a restart need not read the log
  *     for them. Each is saved before it is appended, so some may not be in the log.
  * @param lineage present once the replica has been normal, from cluster version 4
+ * @param isHistoryComplete whether a {@link HistoryCopy} has ended since the log's last reset, from
+ *     cluster version 4. A gap at the start of the history then holds only what has expired.
  */
 record HardState(
     long term,
@@ -25,42 +27,99 @@ record HardState(
     List<Integer> initialVoters,
     long joinVersion,
     List<MembershipEntry> membershipEntries,
-    @Nullable Lineage lineage) {
-  /** Only a state with a lineage has this version, which release 0.2.0 refuses. */
+    @Nullable Lineage lineage,
+    boolean isHistoryComplete) {
+  /** Only a state with one of the last two fields has this version, which release 0.2.0 refuses. */
   private static final int FORMAT_VERSION = 3;
 
   record MembershipEntry(LogPosition position, Membership membership) {}
 
   HardState withTerm(long term) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
+    return new HardState(
+        term,
+        hasLostData,
+        initialVoters,
+        joinVersion,
+        membershipEntries,
+        lineage,
+        isHistoryComplete);
   }
 
   HardState withLostDataFlag(boolean hasLostData) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
+    return new HardState(
+        term,
+        hasLostData,
+        initialVoters,
+        joinVersion,
+        membershipEntries,
+        lineage,
+        isHistoryComplete);
   }
 
   HardState withInitialVoters(List<Integer> initialVoters) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
+    return new HardState(
+        term,
+        hasLostData,
+        initialVoters,
+        joinVersion,
+        membershipEntries,
+        lineage,
+        isHistoryComplete);
   }
 
   HardState withJoinVersion(long joinVersion) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
+    return new HardState(
+        term,
+        hasLostData,
+        initialVoters,
+        joinVersion,
+        membershipEntries,
+        lineage,
+        isHistoryComplete);
   }
 
   HardState withMembershipEntries(List<MembershipEntry> membershipEntries) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
+    return new HardState(
+        term,
+        hasLostData,
+        initialVoters,
+        joinVersion,
+        membershipEntries,
+        lineage,
+        isHistoryComplete);
   }
 
   HardState withLineage(@Nullable Lineage lineage) {
-    return new HardState(term, hasLostData, initialVoters, joinVersion, membershipEntries, lineage);
+    return new HardState(
+        term,
+        hasLostData,
+        initialVoters,
+        joinVersion,
+        membershipEntries,
+        lineage,
+        isHistoryComplete);
+  }
+
+  HardState withHistoryComplete(boolean isHistoryComplete) {
+    return new HardState(
+        term,
+        hasLostData,
+        initialVoters,
+        joinVersion,
+        membershipEntries,
+        lineage,
+        isHistoryComplete);
   }
 
   byte[] encode() {
-    WireWriter writer =
-        new WireWriter().writeByte(lineage == null ? 2 : FORMAT_VERSION).writeVarint(term);
+    int version = lineage == null && !isHistoryComplete ? 2 : FORMAT_VERSION;
+    WireWriter writer = new WireWriter().writeByte(version).writeVarint(term);
     Membership.writeNodeIds(writer, initialVoters);
     writer.writeVarint(joinVersion).writeBoolean(hasLostData);
     LogPosition.ZERO.writeTo(writer); // Only release 0.2.0 uses this field.
+    if (version == FORMAT_VERSION) {
+      writer.writeBoolean(isHistoryComplete).writeBoolean(lineage != null);
+    }
     if (lineage != null) {
       lineage.writeTo(writer);
     }
@@ -77,7 +136,7 @@ record HardState(
    */
   static HardState decode(byte[] encoded, boolean isLogEmpty) {
     if (encoded.length == 0) {
-      return new HardState(0, true, List.of(), 0, List.of(), null);
+      return new HardState(0, true, List.of(), 0, List.of(), null, false);
     }
     WireReader reader = new WireReader(encoded);
     int version =
@@ -91,12 +150,15 @@ record HardState(
     if (version > 1) {
       var _ = LogPosition.readFrom(reader);
     }
-    Lineage lineage = version == FORMAT_VERSION ? Lineage.readFrom(reader) : null;
+    boolean isHistoryComplete = version == FORMAT_VERSION && reader.readBoolean();
+    Lineage lineage =
+        version == FORMAT_VERSION && reader.readBoolean() ? Lineage.readFrom(reader) : null;
     List<MembershipEntry> entries = new ArrayList<>();
     while (reader.hasRemaining()) {
       LogPosition position = LogPosition.readFrom(reader);
       entries.add(new MembershipEntry(position, Membership.decode(reader.readSized())));
     }
-    return new HardState(term, hasLostData, initialVoters, joinVersion, entries, lineage);
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, entries, lineage, isHistoryComplete);
   }
 }

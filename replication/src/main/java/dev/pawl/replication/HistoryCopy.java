@@ -6,6 +6,8 @@ import dev.pawl.replication.Message.HistoryResponse;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.HistoryGap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +15,19 @@ import org.jspecify.annotations.Nullable;
  * repeats three steps: it finds the newest gap, gets a chunk in a {@link HistoryRound}, and stores
  * that. It is complete when no gap is left, when a chunk exceeds the budgets of history, or when a
  * round proves that nothing older exists. Any other outcome is retried, without a time limit.
+ *
+ * <p>The completion is stored. After a restart, the copy still takes what any member has, but waits
+ * for none.
  */
 final class HistoryCopy {
   /** The requests, one election timeout apart, after which a round goes on to the next source. */
   private static final int MAX_CONNECTED_ATTEMPT_COUNT = 10;
 
   private static final int MAX_DISCONNECTED_ATTEMPT_COUNT = 2;
+
+  /** The election timeouts without a frame after which a source that has timed out is down. */
+  private static final int MAX_SILENT_TIMEOUT_COUNT = 5;
+
   private static final long INCOMPLETE = -1;
 
   private final Group group;
@@ -28,6 +37,10 @@ final class HistoryCopy {
   private @Nullable HistoryGap gap;
 
   private @Nullable HistoryRound round;
+
+  /** The members that timed out in the last round, if that found nothing to store. */
+  private List<Integer> silentMemberIds = List.of();
+
   private int lastSourceId = Replica.NO_NODE;
   private int remainingAttemptCount;
   private long retryNanos;
@@ -60,6 +73,7 @@ final class HistoryCopy {
   /** See {@link ReplicaStatus#isRestoringHistory}. */
   boolean isRestoring() {
     return isPending()
+        && !isAwaitingOnlyDownMembers()
         && (group.log.getHardState().joinVersion() == 0
             || !group.log.getMembership().isVoter(host.nodeId));
   }
@@ -79,6 +93,7 @@ final class HistoryCopy {
   }
 
   void onHeartbeatInterval() {
+    saveCompletionIfEnabled();
     if (isAwaitingStorage || host.getNowNanos() < retryNanos) {
       return;
     }
@@ -121,6 +136,14 @@ final class HistoryCopy {
     return completedDamageCount == getWal().getDamageCount();
   }
 
+  private boolean isAwaitingOnlyDownMembers() {
+    long timeoutMillis =
+        TimeUnit.NANOSECONDS.toMillis(MAX_SILENT_TIMEOUT_COUNT * host.electionTimeoutNanos);
+    return !silentMemberIds.isEmpty()
+        && silentMemberIds.stream()
+            .noneMatch(id -> host.peers.hasSentFrameWithin(id, timeoutMillis));
+  }
+
   private GroupLog getWal() {
     return group.log.getWal();
   }
@@ -138,6 +161,10 @@ final class HistoryCopy {
       return;
     }
     gap = found;
+    if (found != null && searchedDamageCount > 0) {
+      // This gap may be newer than the stored completion.
+      group.log.saveHistoryComplete(false);
+    }
     if (found == null) {
       markComplete();
     } else if (found.successorIndex() > commitIndex) {
@@ -171,6 +198,7 @@ final class HistoryCopy {
     }
     round = null;
     HistoryChunk chunk = current.getChunkToStore();
+    silentMemberIds = chunk.entries().isEmpty() ? current.getSilentMemberIds() : List.of();
     if (!chunk.entries().isEmpty()) {
       isAwaitingStorage = true;
       getWal().importHistory(requested, chunk, this::onImported);
@@ -219,7 +247,15 @@ final class HistoryCopy {
 
   private void markComplete() {
     completedDamageCount = searchedDamageCount;
+    silentMemberIds = List.of();
+    saveCompletionIfEnabled();
     releaseTurn();
+  }
+
+  private void saveCompletionIfEnabled() {
+    if (host.isHistoryCompletionStored && isComplete()) {
+      group.log.saveHistoryComplete(true);
+    }
   }
 
   private void scheduleRetry(long delayNanos) {

@@ -23,6 +23,7 @@ final class HistoryRound {
   /** The members that may have what the answers so far lack: unasked, silent or behind. */
   private final Set<Integer> awaitedIds;
 
+  private final List<Integer> silentIds = new ArrayList<>();
   private HistoryChunk chunk = HistoryChunk.EMPTY;
   private boolean hasCompleteSource;
 
@@ -30,7 +31,7 @@ final class HistoryRound {
     this.group = group;
     List<Integer> memberIds = group.log.getMembership().getAllMembers();
     awaitedIds = new HashSet<>(memberIds);
-    awaitedIds.remove(group.host.nodeId);
+    awaitedIds.removeIf(id -> id == group.host.nodeId || group.host.peers.get(id).isHistoryLost);
     // Below cluster version 4, the former replica of a move is no member.
     Stream.concat(memberIds.stream(), group.demotionRules.getSettledVoters().stream().sorted())
         .distinct()
@@ -47,7 +48,12 @@ final class HistoryRound {
   }
 
   void skipSource() {
-    sourceIds.remove();
+    silentIds.add(sourceIds.remove());
+  }
+
+  /** Returns the members that have timed out in this round. */
+  List<Integer> getSilentMemberIds() {
+    return silentIds.stream().filter(awaitedIds::contains).toList();
   }
 
   void addAnswer(HistoryChunk answer, HistoryCoverage coverage) {
@@ -61,9 +67,12 @@ final class HistoryRound {
     }
   }
 
-  /** Returns whether the answers prove that the requested history no longer exists. */
+  /** Returns whether the answers, or an earlier copy, prove that the history no longer exists. */
   boolean isHistoryExhausted() {
-    return chunk.entries().isEmpty() && (hasCompleteSource || awaitedIds.isEmpty());
+    return chunk.entries().isEmpty()
+        && (hasCompleteSource
+            || awaitedIds.isEmpty()
+            || group.log.getHardState().isHistoryComplete());
   }
 
   /**

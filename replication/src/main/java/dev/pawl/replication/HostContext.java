@@ -48,6 +48,9 @@ final class HostContext {
   /** False while the cluster may have a node that does not understand requests for history. */
   boolean isHistoryCopyEnabled;
 
+  /** False while this node may go back to a release that cannot read that part of a hard state. */
+  boolean isHistoryCompletionStored;
+
   boolean isFreeSpaceReportEnabled;
 
   LongSupplier memoryLimitPermille = () -> Long.MAX_VALUE;

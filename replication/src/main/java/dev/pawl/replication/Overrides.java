@@ -42,6 +42,7 @@ final class Overrides {
     for (int nodeId : override.downNodeIds()) {
       host.peers.get(nodeId).excludedUntilNanos = expiryNanos;
       host.peers.get(nodeId).lossAcceptedUntilNanos = 0;
+      host.peers.get(nodeId).isHistoryLost = override.lostNodeIds().contains(nodeId);
     }
     for (int nodeId : override.lostNodeIds()) {
       host.peers.get(nodeId).lossAcceptedUntilNanos = expiryNanos;

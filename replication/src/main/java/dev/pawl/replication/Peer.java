@@ -25,6 +25,9 @@ final class Peer {
   /** Whether a {@link HistoryCopy} has timed out on the node, which has sent no history since. */
   boolean hasHistoryTimedOut;
 
+  /** Whether an operator has accepted the loss of the node, which has sent no frame since. */
+  boolean isHistoryLost;
+
   /** How long the node's last frame waited in {@link DeferredFrames}. */
   long frameAgeNanos;
 

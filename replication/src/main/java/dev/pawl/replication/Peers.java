@@ -115,6 +115,7 @@ final class Peers {
     }
     peer.isStopping = frame.isStopping();
     peer.excludedUntilNanos = 0;
+    peer.isHistoryLost = false;
   }
 
   /**

@@ -212,6 +212,13 @@ public final class ReplicaHost {
   }
 
   /**
+   * Sets whether a replica stores that its copy of history is complete, which is off by default.
+   */
+  public void setHistoryCompletionStored(boolean isStored) {
+    context.isHistoryCompletionStored = isStored;
+  }
+
+  /**
    * Names the nodes that leaders demote only after a long silence, or if another voter is about to
    * need that. A short outage of one then leaves any two replicas a quorum, as in Raft.
    */

@@ -67,6 +67,7 @@ final class ReplicaLog {
         saveLineage(null);
       }
       forgetLineages(_ -> true);
+      saveHistoryComplete(false);
       wal.reset(position.index(), position.term());
       onWrite.run();
     }
@@ -157,6 +158,12 @@ final class ReplicaLog {
   void clearLostDataFlag() {
     if (hardState.hasLostData()) {
       saveHardState(hardState.withLostDataFlag(false));
+    }
+  }
+
+  void saveHistoryComplete(boolean isComplete) {
+    if (isComplete != hardState.isHistoryComplete()) {
+      saveHardState(hardState.withHistoryComplete(isComplete));
     }
   }
 

@@ -21,7 +21,8 @@ import java.util.List;
  *     voter
  * @param isCopyingHistory whether it may still lack history that its peers have
  * @param isRestoringHistory the same, unless a move has made it a voter: the former replica then
- *     stays until the copy is complete
+ *     stays until the copy is complete. It is also false while the copy awaits only members that
+ *     are down.
  * @param isDiskStalled whether a sync of its loop has been pending for five election timeouts
  * @param isStuck see {@link StateMachine#isStuck}
  */

@@ -17,12 +17,16 @@ class HardStateTest {
 
   @Test
   void everyFieldSurvivesEncoding() {
-    HardState state = new HardState(1L << 60, true, List.of(3, 1), 7, ENTRIES, null);
+    HardState state = new HardState(1L << 60, true, List.of(3, 1), 7, ENTRIES, null, false);
     HardState proven = state.withLineage(new Lineage(-8, 9, Map.of(1, -10L, 3, 11L), -12L));
 
     assertThat(HardState.decode(state.encode(), false)).isEqualTo(state);
     assertThat(state.encode()[0]).as("the version that release 0.2.0 reads").isEqualTo((byte) 2);
     assertThat(HardState.decode(proven.encode(), false)).isEqualTo(proven);
+    for (HardState copied :
+        List.of(state.withHistoryComplete(true), proven.withHistoryComplete(true))) {
+      assertThat(HardState.decode(copied.encode(), false)).isEqualTo(copied);
+    }
     assertThat(HardState.decode(state.withLostDataFlag(false).encode(), true).hasLostData())
         .isFalse();
   }
@@ -33,7 +37,7 @@ class HardStateTest {
     byte[] rejoining = HexFormat.of().parseHex("01050003");
 
     assertThat(HardState.decode(bootstrapped, true))
-        .isEqualTo(new HardState(5, false, List.of(1, 2), 0, ENTRIES, null));
+        .isEqualTo(new HardState(5, false, List.of(1, 2), 0, ENTRIES, null, false));
     assertThat(HardState.decode(rejoining, true).hasLostData()).isTrue();
     assertThat(HardState.decode(rejoining, false).hasLostData()).isFalse();
   }

@@ -84,6 +84,7 @@ public final class Reconciler {
   public void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
     host.setFreeSpaceReportEnabled(catalog.isEnabled(ClusterFeature.FREE_SPACE_REPORTS));
     host.setHistoryCopyEnabled(catalog.isEnabled(ClusterFeature.HISTORY_COPIES));
+    host.setHistoryCompletionStored(catalog.isEnabled(ClusterFeature.RETAINED_REPLICAS));
     host.setSalvageEnabled(catalog.isEnabled(ClusterFeature.SALVAGED_STORES));
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
     if (catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {
