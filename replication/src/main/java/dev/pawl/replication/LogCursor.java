@@ -4,7 +4,10 @@ import dev.pawl.storage.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a log forward: from the entry cache if possible, otherwise in chunks from the WAL. */
+/**
+ * Reads a log forward: from the entry cache if possible, otherwise in chunks from the WAL. If the
+ * log grows so fast that chunks have their maximum size, it reads one chunk ahead.
+ */
 final class LogCursor {
   private static final int LARGE_ENTRY_BYTES = 512 << 10;
 
@@ -14,6 +17,11 @@ final class LogCursor {
   private final Group group;
   private final int chunkBytes;
   private List<LogEntry> chunk = List.of();
+  private List<LogEntry> nextChunk = List.of();
+
+  /** The index after {@link #chunk} if a read from there is due, or 0. */
+  private long readAheadIndex;
+
   private long chunkTruncationCount;
   private long missingIndex;
   private boolean isReading;
@@ -32,15 +40,22 @@ final class LogCursor {
   @Nullable LogEntry get(long index) {
     LogEntry cached = group.log.getCache().get(index);
     if (cached != null) {
-      chunk = List.of();
+      clearChunks();
       return cached;
     }
+    if (!nextChunk.isEmpty() && index >= nextChunk.getFirst().index()) {
+      setChunk(nextChunk);
+    }
     LogEntry entry = findInChunk(index);
-    if (entry == null
+    long fromIndex = entry == null ? index : readAheadIndex;
+    if (fromIndex > 0
         && !isReading
-        && !isMissing(index)
+        && !isMissing(fromIndex)
         && group.host.logReadLimit.tryBeginRead(group)) {
-      readChunk(index);
+      if (entry == null) {
+        clearChunks();
+      }
+      readChunk(fromIndex, entry != null);
     }
     return entry;
   }
@@ -64,10 +79,8 @@ final class LogCursor {
    * index is at most {@code maxIndex}. It is read again if it is needed.
    */
   void dropLargeEntry(long maxIndex) {
-    if (!chunk.isEmpty()
-        && chunk.getLast().index() <= maxIndex
-        && chunk.getLast().payload().length > LARGE_ENTRY_BYTES) {
-      chunk = List.copyOf(chunk.subList(0, chunk.size() - 1));
+    if (endsWithLargeEntry(chunk) && chunk.getLast().index() <= maxIndex) {
+      chunk = removeLastEntry(chunk);
     }
   }
 
@@ -76,9 +89,35 @@ final class LogCursor {
     return index == missingIndex;
   }
 
-  private void readChunk(long fromIndex) {
+  private static boolean endsWithLargeEntry(List<LogEntry> entries) {
+    return !entries.isEmpty() && entries.getLast().payload().length > LARGE_ENTRY_BYTES;
+  }
+
+  private static List<LogEntry> removeLastEntry(List<LogEntry> entries) {
+    return List.copyOf(entries.subList(0, entries.size() - 1));
+  }
+
+  private void clearChunks() {
+    setChunk(List.of());
+  }
+
+  private void setChunk(List<LogEntry> entries) {
+    chunk = entries;
+    nextChunk = List.of();
+    readAheadIndex = 0;
+    if (!entries.isEmpty()
+        && !endsWithLargeEntry(entries)
+        && READ_BYTES_PER_GROWTH_BYTE * growthBytes >= group.host.config.windowBytes()) {
+      long nextIndex = entries.getLast().index() + 1;
+      if (nextIndex <= group.log.getLastIndex() && group.log.getCache().get(nextIndex) == null) {
+        readAheadIndex = nextIndex;
+      }
+    }
+  }
+
+  private void readChunk(long fromIndex, boolean isReadAhead) {
     isReading = true;
-    chunk = List.of();
+    readAheadIndex = 0;
     chunkTruncationCount = group.log.getTruncationCount();
     long startBytes = group.log.getAppendedBytes();
     int maxBytes =
@@ -92,14 +131,18 @@ final class LogCursor {
             maxBytes,
             entries -> {
               growthBytes = Math.max(growthBytes / 2, group.log.getAppendedBytes() - startBytes);
-              onChunk(fromIndex, entries);
+              onChunk(fromIndex, entries, isReadAhead);
             });
   }
 
-  private void onChunk(long fromIndex, List<LogEntry> entries) {
+  private void onChunk(long fromIndex, List<LogEntry> entries, boolean isReadAhead) {
     isReading = false;
     group.host.logReadLimit.endRead(group);
-    chunk = entries;
+    if (isReadAhead) {
+      nextChunk = endsWithLargeEntry(entries) ? removeLastEntry(entries) : entries;
+    } else {
+      setChunk(entries);
+    }
     if (entries.isEmpty() && chunkTruncationCount == group.log.getTruncationCount()) {
       missingIndex = fromIndex;
     }

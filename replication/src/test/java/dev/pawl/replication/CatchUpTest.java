@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.simulated.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower that lags yields to intake, unless commits need it. */
 class CatchUpTest {
@@ -30,8 +32,9 @@ class CatchUpTest {
     assertThat(measureCatchUpMillis(cluster, true)).isLessThan(usualMillis / 2);
   }
 
-  @Test
-  void followerGainsOnALogThatGrowsByMoreThanAChunkDuringEachRead() {
+  @ParameterizedTest
+  @ValueSource(ints = {160, 280})
+  void followerGainsOnALogThatGrowsByMoreThanAChunkDuringEachRead(int commandsPerTurn) {
     TestCluster hot =
         new TestCluster(
             1,
@@ -51,7 +54,7 @@ class CatchUpTest {
       if (turn == 50) {
         hot.network.heal();
       }
-      for (int command = 1; command <= 160; command++) {
+      for (int command = 1; command <= commandsPerTurn; command++) {
         leader.getMachine(GROUP).stageCommand();
         if (command % 20 == 0) {
           leader.getMachine(GROUP).proposePending();
