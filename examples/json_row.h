@@ -52,10 +52,11 @@ static bool parse_number(const char *cursor, double *number) {
 
 static int parse_two_digits(const char *cursor) { return (cursor[0] - '0') * 10 + (cursor[1] - '0'); }
 
-/* Returns whether the text has a digit for each 0 of `pattern`, and no digit for the rest. */
+/* Returns whether the text starts with `pattern`, in which 0 is any digit, and T is T, t or a space. */
 static bool matches_pattern(const char *cursor, const char *pattern) {
   for (; *pattern; cursor++, pattern++) {
-    if (!*cursor || is_digit(*cursor) != (*pattern == '0')) return false;
+    bool is_separator = *pattern == 'T' && (*cursor == 't' || *cursor == ' ');
+    if (*pattern == '0' ? !is_digit(*cursor) : *cursor != *pattern && !is_separator) return false;
   }
   return true;
 }
@@ -67,6 +68,29 @@ static int32_t get_days_since_epoch(int year, int month, int day) {
   return year * 365 + year / 4 - year / 100 + year / 400 + day_of_year - 719468;
 }
 
+static bool is_valid_date(int year, int month, int day) {
+  return month >= 1 && month <= 12 && day >= 1 &&
+         get_days_since_epoch(year, month, day) < get_days_since_epoch(year + month / 12, month % 12 + 1, 1);
+}
+
+/* Parses the rest of a string, which must be empty, Z, or a sign and HH, HHMM or HH:MM. */
+static bool parse_utc_offset(const char *cursor, int *offset_minutes) {
+  *offset_minutes = 0;
+  if (*cursor == 'Z' || *cursor == 'z') return cursor[1] == '"';
+  if (*cursor != '+' && *cursor != '-') return *cursor == '"';
+  int sign = *cursor++ == '-' ? -1 : 1;
+  int minutes = 0;
+  if (matches_pattern(cursor, "00:00\"")) {
+    minutes = parse_two_digits(cursor + 3);
+  } else if (matches_pattern(cursor, "0000\"")) {
+    minutes = parse_two_digits(cursor + 2);
+  } else if (!matches_pattern(cursor, "00\"")) {
+    return false;
+  }
+  *offset_minutes = sign * (parse_two_digits(cursor) * 60 + minutes);
+  return minutes < 60 && sign * *offset_minutes <= 18 * 60;
+}
+
 /* Parses an ISO 8601 time, or Unix seconds or milliseconds. Returns false for any other, or null. */
 static bool parse_time(const char *cursor, double *seconds) {
   if (parse_number(cursor, seconds)) {
@@ -75,19 +99,17 @@ static bool parse_time(const char *cursor, double *seconds) {
   }
   if (!cursor || !matches_pattern(cursor, "\"0000-00-00T00:00:00")) return false;
   int year = parse_two_digits(cursor + 1) * 100 + parse_two_digits(cursor + 3);
-  double days = get_days_since_epoch(year, parse_two_digits(cursor + 6), parse_two_digits(cursor + 9));
-  int minutes = parse_two_digits(cursor + 12) * 60 + parse_two_digits(cursor + 15);
-  *seconds = days * 86400 + minutes * 60 + parse_two_digits(cursor + 18);
+  int month = parse_two_digits(cursor + 6), day = parse_two_digits(cursor + 9);
+  int hour = parse_two_digits(cursor + 12), minute = parse_two_digits(cursor + 15);
+  double second = parse_two_digits(cursor + 18);
+  if (!is_valid_date(year, month, day) || hour > 23 || minute > 59 || second > 59) return false;
   cursor += 20;
-  if (*cursor == '.') {
-    for (double unit = 0.1; is_digit(*++cursor); unit /= 10) *seconds += unit * (*cursor - '0');
+  if (matches_pattern(cursor, ".0")) {
+    for (double unit = 0.1; is_digit(*++cursor); unit /= 10) second += unit * (*cursor - '0');
   }
-  if ((*cursor == '+' || *cursor == '-') && matches_pattern(cursor + 1, "00")) {
-    const char *offset_minutes = cursor + (cursor[3] == ':' ? 4 : 3);
-    int offset_seconds = parse_two_digits(cursor + 1) * 3600;
-    if (matches_pattern(offset_minutes, "00")) offset_seconds += parse_two_digits(offset_minutes) * 60;
-    *seconds += *cursor == '+' ? -offset_seconds : offset_seconds;
-  }
+  int offset_minutes;
+  if (!parse_utc_offset(cursor, &offset_minutes)) return false;
+  *seconds = get_days_since_epoch(year, month, day) * 86400.0 + (hour * 60 + minute - offset_minutes) * 60 + second;
   return true;
 }
 

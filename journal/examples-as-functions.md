@@ -56,3 +56,8 @@ README's maximum over pairs of reports, not the module's recurrence. `everyPermu
 With the old binaries, the first fails at seed 0 for all four modules, and the second for two detectors. A cluster of 0.2.0 with all seven old modules was also restarted as 0.3.0, and each module converted and then alerted once.
 
 The four expected failures of `vehicle_distance` pass unchanged. The three of the detectors demanded a guess, and now demand the explicit unknown. Tests of the deleted guesses went with them, such as that a wrong clock does not change the distance.
+
+## Timestamps
+
+`parse_time` stopped at the first character that it did not know, so `01:00:00 PM` and `02:00:00 +0100` were read as UTC, and no field had a range. It now reads up to the closing quote, or rejects the row.
+`timestampIsUnderstoodWholeOrRejected` compares 5,000 mutated times with `java.time`. The old binary failed it with `20:30:460Z`.

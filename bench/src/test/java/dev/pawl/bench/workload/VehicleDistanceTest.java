@@ -2,19 +2,24 @@ package dev.pawl.bench.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +147,53 @@ class VehicleDistanceTest {
             "row 1028: 0 m traveled (rejected: timestamp in the future)",
             "row 1029: 0 m traveled (rejected: no timestamp)",
             "row 1030: 0 m traveled (rejected: invalid timestamp)");
+  }
+
+  /** Changes valid times at random. Each is rejected, or means what it means to java.time. */
+  @Test
+  void timestampIsUnderstoodWholeOrRejected() throws Exception {
+    List<String> times =
+        List.of(
+            "2024-02-29T23:59:59.5-03:30",
+            "2023-02-28 12:00:00",
+            "2000-02-29T20:30:40Z",
+            "2026-10-31t02:00:00+0100",
+            "2026-04-30T19:00:09+13");
+    List<String> edits = List.of(" PM", " +0100", " UTC", "", "Z", "T", ".", ":", "-", "+", "/");
+    var instance = new SandboxInstance(Examples.readBinary("vehicle_distance"));
+    var random = new SplittableRandom(1);
+    for (int count = 0; count < 5_000; count++) {
+      var text = new StringBuilder(times.get(random.nextInt(times.size())));
+      int index = random.nextInt(2, text.length() + 1);
+      text.replace(
+          index,
+          index + random.nextInt(2),
+          random.nextBoolean()
+              ? edits.get(random.nextInt(edits.size()))
+              : Integer.toString(random.nextInt(10)));
+      instance.reset(new byte[0]);
+      String row = "{\"timestamp\":%s,\"latitude\":1,\"longitude\":8}";
+      instance.send(row.formatted("\"" + text + "\"").getBytes(UTF_8));
+      Optional<Instant> time = parseTime(text.toString());
+      time.ifPresent(value -> instance.send(row.formatted(value.toEpochMilli()).getBytes(UTF_8)));
+      assertThat(instance.getTextOutputs().getLast())
+          .as("timestamp %s", text)
+          .matches(time.isEmpty() ? ".*invalid timestamp." : ".*(repeated|in the future).");
+    }
+  }
+
+  private static Optional<Instant> parseTime(String text) {
+    Matcher parts =
+        Pattern.compile("(.{10})[Tt ](.{8}(?:\\.\\d+)?)(Z|[+-]\\d\\d(?::?\\d\\d)?)?").matcher(text);
+    try {
+      return parts.matches()
+          ? Optional.of(
+              LocalDateTime.parse(parts.group(1) + "T" + parts.group(2))
+                  .toInstant(ZoneOffset.of(requireNonNullElse(parts.group(3), "Z"))))
+          : Optional.empty();
+    } catch (DateTimeException e) {
+      return Optional.empty();
+    }
   }
 
   /** The benchmark's guest is the example of release 0.2.0. */
