@@ -23,11 +23,17 @@ The limit for each tenant protected nobody: reaching it stopped everyone, earlie
 | Check the id before sending | The stream can be replaced in between |
 | `TENANT/STREAM@ID` in the message, from `POST /v1/stream-ids` | **Chosen.** The bridge looks the ids up for each batch, and saves them for when Pawl does not answer |
 
-A report has no time of publication, so the broker's backlog could be of either tenant. After a start, the bridge publishes a marker to itself, and uses the saved ids until that returns. So the backlog of a recreated tenant is
-rejected, and `rejected.py resend` delivers it if the operator decides so. If the marker never returns, the only effect is that recreated tenants' reports stay rejected.
+A report has no time of publication, so any report that has waited could be of either tenant. The first design used the saved ids only for the backlog after a start, and current ids from then on. I took a running bridge's lag
+for too short to matter, but a tester paused it during a removal and a creation, and the new tenant applied the old one's reports.
 
-Waiting for a marker after every change of an id was rejected too: a new tenant's first report reveals the change, so it would always be rejected. In exchange, a running bridge that lags by more than the time
-between a removal and the next creation gives that lag's reports to the new tenant.
+| Option | Why not, or why |
+|---|---|
+| Detect the pause by a clock | The delay can be in the broker or the network |
+| Reports always get the saved id. A lookup that finds another publishes a marker, and the id is saved when that returns | **Chosen.** The start is no longer a special case. Alone, it rejects every recreated tenant's first report, which reveals the change |
+| Also look up all saved names every second | **Chosen too.** Only the new tenant's first second is in doubt. It costs one request a second per 900 names |
+
+The reports in doubt are rejected, and `rejected.py resend` delivers them if the operator decides so. If the marker never returns, the only effect is that recreated tenants' reports stay rejected.
+A name that the bridge has never seen still gets the current id: otherwise every new tenant would lose its first reports.
 
 Rows of 0.2.0's spool have no id, and get the current one when they are first read. The session and its client id are unchanged, so its backlog is delivered.
 
@@ -39,5 +45,7 @@ One more request per batch, which the node answers from its copy of the catalog.
 
 `test_each_report_reaches_its_own_stream_or_is_kept` runs the bridge's loop on 100 seeds of refusals, lost answers, recreated streams and exits between acknowledgements. It fails with each old behavior put back: no id (seed 0),
 current ids for the backlog (seed 5), dropped reports, and no epoch. `BrokerTest` uses Mosquitto, and fails without the check of the grant or without the marker.
+
+The model missed the pause because it changed Pawl only while the broker's queue was empty. It now does so at any time, and fails at seed 1 if a changed id is saved at once, as does the test that pauses a real bridge.
 
 On real processes, 0.2.0's bridge left reports in its spool and its session for two tenants without a module. After the upgrade one got all 15. The other was recreated: it got only its 2 new reports, and the 15 after `resend`.

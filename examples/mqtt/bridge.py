@@ -35,6 +35,7 @@ MAX_PAYLOAD_BYTES = 4096
 # A message has up to 8.8 kB of JSON, and a request at most 8 MiB.
 MAX_BATCH_SIZE = 900
 SHARED_BATCH_TIMEOUT_SECONDS = 0.5
+ID_REFRESH_SECONDS = 1
 SPOOL_THREAD_COUNT = 32
 PERMANENT_CODES = ("NOT_FOUND", "SEQUENCE_EXPIRED", "SOURCE_MISMATCH", "INVALID_ARGUMENT", "TOO_LARGE")
 NO_STREAM_ID = 0
@@ -86,20 +87,59 @@ def fetch_stream_ids(streams, timeout_seconds):
     return dict(zip(streams, answer["ids"]))
 
 
-def bind_messages(messages, spool, is_backlog):
-    """Gives each message the id of its stream, if that is known.
+class StreamBinder:
+    """Gives messages the ids of their streams.
 
-    A backlog was published at any time since the last run, so it gets the ids of that run.
+    A report may have waited in the broker for any time, so it gets the saved id. A lookup that
+    finds another id publishes a marker, and the id is saved when that returns: only the reports
+    after the marker are certain to be younger than the new stream.
     """
-    streams = {message["stream"] for message in messages}
-    ids = {stream: spool.find_stream_id(stream) for stream in streams}
-    lookups = [stream for stream in streams if not is_backlog or ids[stream] is None]
-    ids |= fetch_stream_ids(lookups, SHARED_BATCH_TIMEOUT_SECONDS)
-    with spool.connection:
-        for stream, stream_id in ids.items():
-            if stream_id not in (None, NO_STREAM_ID):
-                spool.save_stream_id(stream, stream_id)
-    return [{**message, "stream_id": ids[message["stream"]]} for message in messages]
+
+    def __init__(self, client, spool):
+        self.client, self.spool = client, spool
+        # The new id and its marker, by stream.
+        self.changes = {}
+
+    def refresh_ids(self, streams):
+        """Returns what fetch_stream_ids does."""
+        ids = fetch_stream_ids(streams, SHARED_BATCH_TIMEOUT_SECONDS)
+        marker = uuid.uuid4().hex.encode()
+        new_changes = {}
+        with self.spool.connection:
+            for stream, stream_id in ids.items():
+                saved_id = self.spool.find_stream_id(stream)
+                pending_id, _ = self.changes.get(stream, (None, None))
+                if stream_id in (NO_STREAM_ID, saved_id, pending_id):
+                    continue
+                if saved_id is None:
+                    self.spool.save_stream_id(stream, stream_id)
+                else:
+                    new_changes[stream] = (stream_id, marker)
+        if new_changes:
+            self.changes |= new_changes
+            self.client.publish(MARKER_TOPIC, marker, qos=1)
+        return ids
+
+    def refresh_saved_ids(self):
+        """Finds a recreated stream before its first report does, which would be rejected."""
+        streams = self.spool.list_saved_streams()
+        for start in range(0, len(streams), MAX_BATCH_SIZE):
+            if not self.refresh_ids(streams[start : start + MAX_BATCH_SIZE]):
+                return
+
+    def apply_marker(self, marker):
+        with self.spool.connection:
+            for stream, (stream_id, expected_marker) in list(self.changes.items()):
+                if marker == expected_marker:
+                    self.spool.save_stream_id(stream, stream_id)
+                    del self.changes[stream]
+
+    def bind_messages(self, messages):
+        """A message's stream_id is None if none is saved, and Pawl does not answer."""
+        streams = list({message["stream"] for message in messages})
+        current_ids = self.refresh_ids(streams)
+        ids = {name: self.spool.find_stream_id(name) or current_ids.get(name) for name in streams}
+        return [{**message, "stream_id": ids[message["stream"]]} for message in messages]
 
 
 def format_message(message):
@@ -142,7 +182,7 @@ def settle_messages(spool, messages, codes):
     return retry_indexes
 
 
-def deliver_reports(reports, spool, is_backlog):
+def deliver_reports(reports, spool, binder):
     """Returns once each report is applied, or is in spool."""
     messages = []
     with spool.connection:
@@ -151,7 +191,7 @@ def deliver_reports(reports, spool, is_backlog):
                 messages.append(convert_report(report.topic, report.payload))
             except ValueError as error:
                 reject_report(spool, report.topic, report.payload, str(error))
-    messages = bind_messages(messages, spool, is_backlog)
+    messages = binder.bind_messages(messages)
     streams = {message["stream"] for message in messages}
     spooled_streams = {stream for stream in streams if spool.read_rows(stream, 1)}
     direct = [message for message in messages if message["stream"] not in spooled_streams]
@@ -207,8 +247,9 @@ def drain_spool(path):
         exit_process(traceback.format_exc())
 
 
-def connect_broker(reports, marker):
-    """Returns a client that puts the broker's backlog into reports, then marker, then new reports."""
+def connect_broker(reports):
+    """Returns a subscribed client that puts reports and markers into reports, in the broker's order."""
+    subscribed = threading.Event()
 
     def on_connect(client, _data, flags, reason_code, _properties):
         if reason_code.is_failure:
@@ -222,8 +263,7 @@ def connect_broker(reports, marker):
         if any(grant.value != 1 for grant in grants):
             names = [str(grant) for grant in grants]
             exit_process(f"fleet/+/+ and {MARKER_TOPIC} need QoS 1, but the broker answered {names}")
-        client.publish(MARKER_TOPIC, marker, qos=1)
-        print("subscribed", flush=True)
+        subscribed.set()
 
     client = mqtt.Client(
         mqtt.CallbackAPIVersion.VERSION2, "pawl-bridge", clean_session=False, manual_ack=True
@@ -235,21 +275,38 @@ def connect_broker(reports, marker):
     client.on_disconnect = lambda *_: exit_process("the connection to the broker has ended")
     client.connect(os.environ.get("MQTT_HOST", "127.0.0.1"), int(os.environ["MQTT_PORT"]))
     client.loop_start()
+    subscribed.wait()
     return client
 
 
-def copy_reports(client, reports, marker, spool):
-    is_backlog = True
+def take_batch(reports):
+    """Returns reports up to the next marker, or none after ID_REFRESH_SECONDS."""
+    try:
+        batch = [reports.get(timeout=ID_REFRESH_SECONDS)]
+    except queue.Empty:
+        return []
+    while len(batch) < MAX_BATCH_SIZE and batch[-1].topic != MARKER_TOPIC and not reports.empty():
+        batch.append(reports.get())
+    return batch
+
+
+def copy_reports(client, reports, spool):
+    binder = StreamBinder(client, spool)
+    binder.refresh_saved_ids()
+    print("subscribed", flush=True)
+    refresh_time = time.monotonic()
     while True:
-        batch = [reports.get()]
-        while len(batch) < MAX_BATCH_SIZE and batch[-1].payload != marker and not reports.empty():
-            batch.append(reports.get())
+        batch = take_batch(reports)
         # Each subscription makes the broker repeat retained reports, which a session has had already.
         new_items = [item for item in batch if not (item.retain and client.user_data_get())]
-        deliver_reports([item for item in new_items if item.topic != MARKER_TOPIC], spool, is_backlog)
-        is_backlog = is_backlog and batch[-1].payload != marker
+        deliver_reports([item for item in new_items if item.topic != MARKER_TOPIC], spool, binder)
         for report in batch:
             client.ack(report.mid, report.qos)
+        if batch and batch[-1].topic == MARKER_TOPIC:
+            binder.apply_marker(batch[-1].payload)
+        if time.monotonic() - refresh_time >= ID_REFRESH_SECONDS:
+            binder.refresh_saved_ids()
+            refresh_time = time.monotonic()
 
 
 def run_bridge():
@@ -257,8 +314,7 @@ def run_bridge():
     threading.Thread(target=drain_spool, args=(get_spool_path(),), daemon=True).start()
     # The broker's limit on unacknowledged messages bounds this queue.
     reports = queue.SimpleQueue()
-    marker = uuid.uuid4().hex.encode()
-    copy_reports(connect_broker(reports, marker), reports, marker, spool)
+    copy_reports(connect_broker(reports), reports, spool)
 
 
 if __name__ == "__main__":

@@ -60,6 +60,9 @@ class Spool:
             WHERE stream = ? AND json_extract(json, '$.stream_id') IS NULL"""
         self.connection.execute(statement, (stream_id, stream))
 
+    def list_saved_streams(self):
+        return [stream for (stream,) in self.connection.execute("SELECT stream FROM streams")]
+
     def find_stream_id(self, stream):
         """Returns the id that was last saved for stream, or None."""
         query = "SELECT max(id) FROM streams WHERE stream = ?"

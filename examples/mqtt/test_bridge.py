@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
 import sys
@@ -75,7 +76,7 @@ class BridgeExit(Exception):
 
 
 class RandomRun:
-    """The broker of a bridge. Between its batches, it publishes reports and changes the model."""
+    """The broker of a bridge. It publishes reports and changes the model, also with a backlog."""
 
     def __init__(self, seed, pawl, spool):
         self.random, self.pawl, self.spool = random.Random(seed), pawl, spool
@@ -104,8 +105,13 @@ class RandomRun:
     def empty(self):
         return not self.undelivered
 
-    def get(self):
-        while not self.undelivered:
+    def publish(self, topic, payload, qos):
+        marker = SimpleNamespace(topic=topic, payload=payload, mid=object(), qos=qos, retain=False)
+        self.unacknowledged.append(marker)
+        self.undelivered.append(marker)
+
+    def get(self, timeout=None):
+        while not self.undelivered or self.random.randrange(3) == 0:
             self.change_pawl()
             if self.random.randrange(10) == 0:
                 raise BridgeExit
@@ -118,14 +124,10 @@ class RandomRun:
             raise BridgeExit
         self.unacknowledged = [item for item in self.unacknowledged if item.mid is not packet_id]
 
-    def run_bridge(self, run_index):
-        marker = b"marker %d" % run_index
-        self.unacknowledged.append(
-            SimpleNamespace(topic=bridge.MARKER_TOPIC, payload=marker, mid=object(), qos=1, retain=False)
-        )
+    def run_bridge(self):
         self.undelivered = list(self.unacknowledged)
         with contextlib.suppress(BridgeExit):
-            bridge.copy_reports(self, self, marker, self.spool)
+            bridge.copy_reports(self, self, self.spool)
 
 
 class BridgeTest(unittest.TestCase):
@@ -135,7 +137,7 @@ class BridgeTest(unittest.TestCase):
         self.enterContext(mock.patch("bridge.post_json", lambda *args: self.pawl.post_json(*args)))
 
     def deliver_reports(self, *reports):
-        bridge.deliver_reports(reports, self.spool, is_backlog=False)
+        bridge.deliver_reports(reports, self.spool, bridge.StreamBinder(mock.Mock(), self.spool))
 
     def drain_spool(self):
         self.pawl.refused_streams, self.pawl.loses_answers = set(), False
@@ -148,10 +150,11 @@ class BridgeTest(unittest.TestCase):
         for seed in range(100):
             self.setUp()
             run = RandomRun(seed, self.pawl, self.spool)
+            bridge.StreamBinder(run, self.spool).refresh_ids(list(self.pawl.ids))
             for tenant in TENANTS:
                 run.publish_report(tenant)
-            for run_index in range(10):
-                run.run_bridge(run_index)
+            for _ in range(20):
+                run.run_bridge()
                 run.change_pawl()
                 run.publish_report(run.random.choice(TENANTS))
             self.drain_spool()
@@ -272,6 +275,34 @@ class BrokerTest(unittest.TestCase):
         report = create_report(tenant, counter)
         paho.mqtt.publish.single(report.topic, report.payload, 1, retain, hostname="127.0.0.1", port=self.port)
 
+    def open_spool(self):
+        spool = Spool(self.directory / "spool")
+        self.addCleanup(spool.connection.close)
+        return spool
+
+    def wait_for_saved_id(self, stream):
+        spool = self.open_spool()
+        self.wait_until(lambda: spool.find_stream_id(stream) == self.pawl.ids[stream])
+
+    def test_reports_that_wait_for_a_paused_bridge_do_not_reach_a_namesake(self):
+        self.start_services(max_qos=1)
+        process = self.start_bridge()
+        self.assertEqual(process.stdout.readline(), "subscribed\n")
+        self.publish_report("acme", 0)
+        self.wait_until(lambda: self.pawl.applied)
+        process.send_signal(signal.SIGSTOP)
+        # Mosquitto sends 20 unacknowledged reports, and queues the others.
+        for counter in range(1, 51):
+            self.publish_report("acme", counter)
+        self.pawl.recreate_stream("acme/gps")
+        process.send_signal(signal.SIGCONT)
+        self.wait_for_saved_id("acme/gps")
+        self.publish_report("acme", 51)
+        self.wait_until(lambda: (4, 0, 51) in self.pawl.applied)
+        self.assertEqual(list(self.pawl.applied), [(1, 0, 0), (4, 0, 51)])
+        kept = {payload for _, payload, _ in list_rejected_reports(self.open_spool())}
+        self.assertLessEqual({create_report("acme", counter).payload for counter in range(1, 51)}, kept)
+
     def test_exits_unless_it_gets_qos_1(self):
         self.start_services(max_qos=0)
         output, errors = self.start_bridge().communicate(timeout=60)
@@ -285,6 +316,7 @@ class BrokerTest(unittest.TestCase):
         self.publish_report("acme", 1, retain=True)
         self.wait_until(lambda: self.pawl.applied)
         self.pawl.recreate_stream("acme/gps")
+        self.wait_for_saved_id("acme/gps")
         self.publish_report("acme", 2)
         self.wait_until(lambda: len(self.pawl.applied) == 2)
         process.kill()
