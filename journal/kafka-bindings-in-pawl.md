@@ -64,3 +64,8 @@ there is no dead letter. It fails at seed 0 if a member ignores the bound, and a
 ## The sink's partitions, and the routing
 
 A sink stores the topic's partition count with its cursor, and chooses partitions as Kafka's default partitioner would for that count. One of 0.2.0 takes the count of its stored end offsets. A source stores its routing option in the checkpoint.
+
+`--accept-data-loss=start:N` lost that count with the cursors, so keys moved if partitions had been added. The sink now reads its own records, and takes the highest count that moves none of their keys.
+A header would cost bytes in every record, and 0.2.0's records lack it. A field of `SinkName` would be exact even for an empty topic, but needs a catalog write whenever the topic is recreated.
+Inference needs no format, and can move only keys that have no record left. If keys have moved before, as under 0.2.0, no count fits, and the sink warns and uses all partitions.
+`acceptedLossOfEveryCursorMovesNoKey` failed before the change.

@@ -146,14 +146,16 @@ final class KafkaSink {
     LastRecords verified =
         outputTopic.verify(committedRecords, options.acceptedLosses(), truncatedPartitions);
     truncatedPartitions = Set.of();
-    if (outputTopic.getKeyPartitionCount() == 0
-        || !verified.topicId().equals(committedRecords.topicId())) {
-      outputTopic.setKeyPartitionCount(outputTopic.getEnds().size());
-    }
     repeatUnmarkedAborts(outputTopic.getPartitions(), verified);
+    boolean isSameTopic = verified.topicId().equals(committedRecords.topicId());
+    if (!isSameTopic) {
+      outputTopic.setKeyPartitionCount(outputTopic.getEnds().size());
+    } else if (outputTopic.getKeyPartitionCount() == 0) {
+      recoverKeyPartitionCount();
+    }
     writtenOutputs = new WrittenOutputs();
     Map<Integer, LastRecords.Entry> entriesByPartition = new HashMap<>();
-    if (!committedEndOffsets.isEmpty() && verified.topicId().equals(committedRecords.topicId())) {
+    if (!committedEndOffsets.isEmpty() && isSameTopic) {
       outputTopic.readOwnRecords(
           committedEndOffsets,
           entry -> {
@@ -164,6 +166,19 @@ final class KafkaSink {
     // The end offsets must be stored before an output is written after them.
     producer.beginTransaction();
     commitProgress(committedCursor, verified.withEntries(entriesByPartition.values()));
+  }
+
+  /** The sink has written to the topic, but its cursor topic has no partition count. */
+  private void recoverKeyPartitionCount() {
+    Integer count = outputTopic.inferKeyPartitionCount();
+    if (count == null) {
+      count = outputTopic.getEnds().size();
+      LOG.warn(
+          "No partition count explains the records of sink {}, so its keys may move: it uses all {}",
+          options.name(),
+          count);
+    }
+    outputTopic.setKeyPartitionCount(count);
   }
 
   /**

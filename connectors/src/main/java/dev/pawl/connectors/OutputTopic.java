@@ -12,8 +12,10 @@ import dev.pawl.protocol.PawlException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -91,7 +93,27 @@ final class OutputTopic implements AutoCloseable {
     return keyPartitionCount == 0
             || kafka.properties().containsKey(ProducerConfig.PARTITIONER_CLASS_CONFIG)
         ? null
-        : Utils.toPositive(Utils.murmur2(key)) % keyPartitionCount;
+        : hashKey(key) % keyPartitionCount;
+  }
+
+  private static int hashKey(byte[] key) {
+    return Utils.toPositive(Utils.murmur2(key));
+  }
+
+  /**
+   * Returns the highest partition count that moves the key of none of this sink's records, or null
+   * if each count moves some.
+   */
+  @Nullable Integer inferKeyPartitionCount() {
+    NavigableSet<Integer> counts = new TreeSet<>();
+    IntStream.rangeClosed(1, verifiedEnds.size()).forEach(counts::add);
+    readOwnConsumerRecords(
+        List.of(),
+        record -> {
+          int hash = hashKey(record.key());
+          counts.removeIf(count -> hash % count != record.partition());
+        });
+    return counts.pollLast();
   }
 
   ProducerRecord<byte[], byte[]> createRecord(Output output) {
@@ -160,6 +182,11 @@ final class OutputTopic implements AutoCloseable {
    * in the order of its partition. A partition that was added since is read from its start.
    */
   void readOwnRecords(List<Long> firstOffsets, java.util.function.Consumer<Entry> action) {
+    readOwnConsumerRecords(firstOffsets, record -> action.accept(createEntry(record)));
+  }
+
+  private void readOwnConsumerRecords(
+      List<Long> firstOffsets, java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
     for (int partition = 0; partition < verifiedEnds.size(); partition++) {
       long firstOffset = partition < firstOffsets.size() ? firstOffsets.get(partition) : 0;
       // The first read bounds the second, which other producers' open transactions delay.
@@ -169,7 +196,7 @@ final class OutputTopic implements AutoCloseable {
           partition,
           firstOffset,
           verifiedEnds.get(partition).offset(),
-          entry -> endOffset.set(entry.offset() + 1));
+          record -> endOffset.set(record.offset() + 1));
       readOwnRange(IsolationLevel.READ_COMMITTED, partition, firstOffset, endOffset.get(), action);
     }
   }
@@ -179,7 +206,7 @@ final class OutputTopic implements AutoCloseable {
       int partition,
       long firstOffset,
       long endOffset,
-      java.util.function.Consumer<Entry> action) {
+      java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
     if (!createLog(partition)
         .tryReadRange(
             isolationLevel,
@@ -188,7 +215,7 @@ final class OutputTopic implements AutoCloseable {
             verifiedEnds.get(partition).leaderEpoch(),
             record -> {
               if (sinkName.equals(getHeader(record, SINK_HEADER))) {
-                action.accept(createEntry(record));
+                action.accept(record);
               }
             })) {
       throw new PawlException(

@@ -104,6 +104,28 @@ class SinkRecoveryTest extends ConnectorTestBase {
   }
 
   @Test
+  void acceptedLossOfEveryCursorMovesNoKey() throws Exception {
+    Route route = createStream("pinned");
+    createPartition("pinned");
+    createKeys("").forEach(key -> emitOutput(route, key));
+    copyOutput(route, "first");
+    for (int index = 1; index < 4; index++) {
+      kafka.addPartition(new TopicPartition("pinned", index));
+    }
+    kafka.truncateSegment("pawl-cursor-pinned", 0);
+    createKeys("").forEach(key -> emitOutput(route, key));
+    assertThat(waitForExit(startSink(route))).isEqualTo(1);
+    Matcher option = Pattern.compile("--accept-data-loss=start:\\d+").matcher(getLogText());
+    assertThat(option.find()).as("the error names an option").isTrue();
+
+    startSink(route, option.group());
+
+    waitUntil("the subscription is committed", () -> readUncommittedOutputs(route).isEmpty());
+    waitUntil("the marker is written", () -> readOutputIds("pinned").size() > 1 + KEY_COUNT);
+    assertThat(readOutputIds("pinned")).as("outputs in partition 0").hasSize(1 + 2 * KEY_COUNT);
+  }
+
+  @Test
   void addedPartitionsMoveNoKey() throws Exception {
     Route route = createStream("added");
     createPartition("added");
