@@ -47,6 +47,8 @@ A rebuild walks the chain from its head for each chunk that it reads, which is q
 
 `HistoryExtractsTest` compares reads in both directions with a model, through power losses, replaced entries, snapshots, deleted groups and lost files. `HistoryShareTest` compares replays and rebuilds before and after a burst, with a put and derived random values.
 In the simulator, `TenantHistoryMonitor` compares each voter's history of each tenant with the events that were appended. Its first version failed 4 of 100 seeds by its own fault: it ignored visited entries that were no commands, and so missed that one had replaced an uncommitted command.
+Seed 233 then violated `HISTORY_IS_RETAINED`: the last chain ended, and its files were deleted before the segment whose excess they had caused. They now go after it.
+Backup seed 5002655 violated it without extracts. Recovery counts a sealed segment's whole file, and kept that size after the file was trimmed, so history was deleted early. The trimmer now lowers it (`SegmentExpiryTest`).
 
 | Planted bug | Fails |
 |---|---|

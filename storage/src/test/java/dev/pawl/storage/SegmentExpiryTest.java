@@ -32,6 +32,22 @@ class SegmentExpiryTest {
   }
 
   @Test
+  void segmentThatIsTrimmedAfterARestartCountsWithItsNewSize() throws IOException {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
+    node.appendEntries(1, 1, 1, 100);
+    node.syncLogs();
+    node.runFor(Duration.ofMinutes(1));
+    node.kill();
+    Path sealed = node.listFiles("data/wal", ".wal").reversed().get(2);
+    assertThat(node.getDisk().createPlatform().files().tryAllocate(sealed, 0, 2 << 20)).isTrue();
+
+    node.getStorage();
+    node.runFor(Duration.ofSeconds(5));
+
+    assertThat(node.getDisk().getStorage().getMetrics().walSizeBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
   void entryExpiresAfterSegmentsWithAFutureModificationTime() throws IOException {
     setFutureModificationTimes();
 

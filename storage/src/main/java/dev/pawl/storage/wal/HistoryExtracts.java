@@ -169,7 +169,11 @@ final class HistoryExtracts {
     if (!chains.isEmpty() || hadChains) {
       writeManifest();
     }
-    if (chains.isEmpty()) {
+  }
+
+  /** Call it once the segments are deleted, whose excess was computed with these files. */
+  void deleteFilesIfUnreachable() throws IOException {
+    if (chainsByOwnerId.isEmpty()) {
       deleteFiles(_ -> true);
     }
   }

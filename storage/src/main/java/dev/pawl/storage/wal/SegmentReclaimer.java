@@ -172,6 +172,7 @@ final class SegmentReclaimer {
                 || file.writeMillis() > maxMillis
                 || backdateMarkers.limitWriteMillis(file.getSegmentNumber(), file.writeMillis())
                     <= cutoffMillis);
+    extracts.deleteFilesIfUnreachable();
     extracts.compactIfOverBudget(() -> stopped);
   }
 

@@ -42,6 +42,7 @@ record SegmentTrimmer(WalDirectory directory, Segments segments, LongSupplier du
       try (FileHandle file = directory.openFile(path)) {
         if (endOffset.isPresent()) {
           file.truncate(endOffset.getAsInt());
+          segments.limitSize(number, endOffset.getAsInt());
         }
         directory.files().setModifiedMillis(path, writeMillis);
         file.sync();

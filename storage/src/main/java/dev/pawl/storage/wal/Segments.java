@@ -104,6 +104,22 @@ final class Segments {
     return OptionalLong.of(number);
   }
 
+  /** Recovery counts a segment's whole file, which may not have been trimmed yet. */
+  synchronized void limitSize(long sealedNumber, long maxBytes) {
+    int trimmedIndex = (int) (sealedNumber - firstNumber);
+    long freedBytes = sealedSegments.get(trimmedIndex).sizeBytes - maxBytes;
+    if (freedBytes <= 0) {
+      return;
+    }
+    sealedBytes -= freedBytes;
+    for (int index = trimmedIndex; index < sealedSegments.size(); index++) {
+      Sealed segment = sealedSegments.get(index);
+      long sizeBytes = index == trimmedIndex ? maxBytes : segment.sizeBytes;
+      sealedSegments.set(
+          index, new Sealed(sizeBytes, segment.endBytes - freedBytes, segment.lastWriteMillis));
+    }
+  }
+
   synchronized long getLastWriteMillis(long sealedNumber) {
     return sealedSegments.get((int) (sealedNumber - firstNumber)).lastWriteMillis;
   }
