@@ -46,6 +46,23 @@ Each of these planted bugs fails `ProvenRestartTest`, `RestartMarkerTest` or `Ma
 
 The simulator tells a kill from a power loss, and has a fault that restores a stale marker with its disk. With proofs disabled, seeds 9, 13, 16 and 23 of the first 30 violated `MAJORITY_COMMITS`.
 
+## Stale markers on one machine
+
+The [loss below](#open-stale-marker) needed no second machine. A marker is named by its data directory and address, so a node that ran on a copy in another `data-directory` left the first directory's marker valid.
+A start now deletes the node's other unlocked markers, before it confirms anything.
+
+| How a marker is recognized as the same node's | Verdict |
+|---|---|
+| The data directory's id | Used. It finds a copy at any address, but not a start on an empty directory |
+| The address | Unrelated clusters in different network namespaces share `/dev/shm` and addresses, and would lose their proofs |
+| The network namespace and the address | Used, for the empty directory. Two clusters that take turns on one address lose their proofs, which costs what a reboot does |
+| The cluster id and node id | An empty directory has none at its start, so the deletion would need a second step in the join. Not built |
+
+The scan skips the process's own marker, since closing any descriptor of a file releases its POSIX lock. It costs one more read of each marker per start, and about 50 lines.
+Without the deletion, the three cases of `MarkerFileTest.returnFromAnotherDataDirectoryIsNotProven` fail.
+
+A start still misses a marker in another `runtime-directory` or of another user, the marker of a copy that is running, and that of another address or network namespace if the start is on an empty directory. Those count as another machine.
+
 ## Open: stale-marker
 
 A model-run test lost acknowledged messages on three real processes. Node 3 is cut off. Node 1 starts on another machine from a copy of its disk, and waits for 3, until a plain `proceed-without 3`. Nodes 1 and 2 commit.

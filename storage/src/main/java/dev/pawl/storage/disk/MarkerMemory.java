@@ -1,6 +1,8 @@
 package dev.pawl.storage.disk;
 
 import dev.pawl.protocol.Bytes;
+import java.io.IOException;
+import java.util.function.Predicate;
 
 /**
  * A few bytes of memory that outlive a process, but not its machine's kernel, and that no copy of
@@ -24,6 +26,13 @@ public interface MarkerMemory extends AutoCloseable {
 
   /** Replaces the content atomically, without blocking, or throws an unchecked exception. */
   void write(byte[] content);
+
+  /**
+   * Deletes this node's other markers on this machine, unless a running process has them.
+   *
+   * @param isOfSameDisk whether a marker's content was written for a copy of this node's disk
+   */
+  default void deleteOtherMarkers(Predicate<byte[]> isOfSameDisk) throws IOException {}
 
   @Override
   default void close() {}

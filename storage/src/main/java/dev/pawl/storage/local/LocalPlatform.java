@@ -63,7 +63,7 @@ public final class LocalPlatform {
     FileOperations.deleteRecursively(new LocalFileSystem(Path.of("/")), path);
   }
 
-  private static final class SystemClock implements Clock {
+  static final class SystemClock implements Clock {
     @Override
     public long getMonotonicNanos() {
       return System.nanoTime();

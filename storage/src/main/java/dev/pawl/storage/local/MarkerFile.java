@@ -11,6 +11,7 @@ import dev.pawl.storage.disk.MarkerMemory;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * user can access. It is named by the node's data directory and address.
  *
  * <pre>
- * the kernel's boot id | mount namespace | data directory | content      (each with its length)
+ * the kernel's boot id | mount namespace | data directory | endpoint | content   (each with its length)
  * </pre>
  */
 public final class MarkerFile implements MarkerMemory {
@@ -45,27 +47,53 @@ public final class MarkerFile implements MarkerMemory {
   /** A data directory that another mount namespace has may exist, although this one lacks it. */
   private static final Duration MIN_FOREIGN_ORPHAN_AGE = Duration.ofMinutes(10);
 
-  private record Header(String bootId, String mountNamespace, String dataDirectory) {
-    static Header readFrom(WireReader reader) {
-      return new Header(reader.readString(), reader.readString(), reader.readString());
+  /**
+   * The fields of a marker file.
+   *
+   * @param endpoint the node's network namespace and address
+   */
+  private record Stored(
+      String bootId,
+      String mountNamespace,
+      String dataDirectory,
+      String endpoint,
+      ByteBuffer content) {
+    static @Nullable Stored decode(byte[] bytes) {
+      WireReader reader = new WireReader(bytes);
+      try {
+        return new Stored(
+            reader.readString(),
+            reader.readString(),
+            reader.readString(),
+            reader.readString(),
+            ByteBuffer.wrap(reader.readSized()));
+      } catch (MalformedDataException _) {
+        return null;
+      }
     }
   }
 
   /** Unlike a channel, it stays open when a thread is interrupted. */
   private final RandomAccessFile file;
 
+  private final Path path;
+  private final String endpoint;
   private final byte[] header;
   private final byte[] earlierContent;
 
-  private MarkerFile(RandomAccessFile file, Path dataDirectory) throws IOException {
+  private MarkerFile(RandomAccessFile file, Path path, Path dataDirectory, String address)
+      throws IOException {
     this.file = file;
+    this.path = path;
+    endpoint = readNamespace("net") + " " + address;
     String bootId = Files.readString(BOOT_ID_FILE);
     earlierContent = readContent(file, bootId);
     header =
         new WireWriter()
             .writeString(bootId)
-            .writeString(readMountNamespace())
+            .writeString(readNamespace("mnt"))
             .writeString(dataDirectory.toString())
+            .writeString(endpoint)
             .toByteArray();
     // Allocates the page, so that no later write needs space.
     writeContent(earlierContent);
@@ -86,7 +114,7 @@ public final class MarkerFile implements MarkerMemory {
       Path realDataDirectory = Files.createDirectories(dataDirectory).toRealPath();
       String name =
           UUID.nameUUIDFromBytes((realDataDirectory + "\0" + address).getBytes(UTF_8)).toString();
-      return lockFile(directory.resolve(name), realDataDirectory);
+      return lockFile(directory.resolve(name), realDataDirectory, address);
     } catch (IOException e) {
       if (runtimeDirectory != null) {
         throw new IOException("runtime-directory " + parent + " is unusable: " + e, e);
@@ -110,8 +138,8 @@ public final class MarkerFile implements MarkerMemory {
       deleteUnlocked(
           markerDirectory,
           path -> {
-            Header header = findHeader(path);
-            return header != null && Path.of(header.dataDirectory()).startsWith(directory);
+            Stored marker = findMarker(path);
+            return marker != null && Path.of(marker.dataDirectory()).startsWith(directory);
           });
     }
   }
@@ -130,6 +158,19 @@ public final class MarkerFile implements MarkerMemory {
     }
   }
 
+  /** A marker with this endpoint is this node's too: the node may have started on an empty disk. */
+  @Override
+  public void deleteOtherMarkers(Predicate<byte[]> isOfSameDisk) throws IOException {
+    deleteUnlocked(
+        Objects.requireNonNull(path.getParent()),
+        otherPath -> {
+          // Closing any descriptor of this process's own marker would release its lock.
+          Stored other = otherPath.equals(path) ? null : findMarker(otherPath);
+          return other != null
+              && (other.endpoint().equals(endpoint) || isOfSameDisk.test(other.content().array()));
+        });
+  }
+
   @Override
   public void close() {
     try {
@@ -146,13 +187,14 @@ public final class MarkerFile implements MarkerMemory {
         new WireWriter().writeRaw(header, 0, header.length).writeSized(content).toByteArray());
   }
 
-  private static MarkerFile lockFile(Path path, Path dataDirectory) throws IOException {
+  private static MarkerFile lockFile(Path path, Path dataDirectory, String address)
+      throws IOException {
     RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
     try {
       if (!tryLock(file)) {
         throw new IOException("another process has locked " + path);
       }
-      return new MarkerFile(file, dataDirectory);
+      return new MarkerFile(file, path, dataDirectory, address);
     } catch (IOException e) {
       file.close();
       throw e;
@@ -170,12 +212,10 @@ public final class MarkerFile implements MarkerMemory {
   private static byte[] readContent(RandomAccessFile file, String bootId) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(file.length())];
     file.readFully(bytes);
-    WireReader reader = new WireReader(bytes);
-    try {
-      return Header.readFrom(reader).bootId().equals(bootId) ? reader.readSized() : Bytes.EMPTY;
-    } catch (MalformedDataException _) {
-      return Bytes.EMPTY;
-    }
+    Stored marker = Stored.decode(bytes);
+    return marker != null && marker.bootId().equals(bootId)
+        ? marker.content().array()
+        : Bytes.EMPTY;
   }
 
   private static Path resolveDefault(@Nullable Path runtimeDirectory) {
@@ -212,15 +252,15 @@ public final class MarkerFile implements MarkerMemory {
   }
 
   private static void deleteOrphans(Path directory) throws IOException {
-    String mountNamespace = readMountNamespace();
+    String mountNamespace = readNamespace("mnt");
     long maxModifiedMillis = System.currentTimeMillis() - MIN_FOREIGN_ORPHAN_AGE.toMillis();
     deleteUnlocked(
         directory,
         path -> {
-          Header header = findHeader(path);
-          return (header == null || Files.notExists(Path.of(header.dataDirectory())))
+          Stored marker = findMarker(path);
+          return (marker == null || Files.notExists(Path.of(marker.dataDirectory())))
               && (path.toFile().lastModified() < maxModifiedMillis
-                  || (header != null && header.mountNamespace().equals(mountNamespace)));
+                  || (marker != null && marker.mountNamespace().equals(mountNamespace)));
         });
   }
 
@@ -238,15 +278,15 @@ public final class MarkerFile implements MarkerMemory {
   }
 
   /** Returns null if the file is new, or another process has just deleted it. */
-  private static @Nullable Header findHeader(Path path) {
+  private static @Nullable Stored findMarker(Path path) {
     try {
-      return Header.readFrom(new WireReader(Files.readAllBytes(path)));
-    } catch (IOException | MalformedDataException _) {
+      return Stored.decode(Files.readAllBytes(path));
+    } catch (IOException _) {
       return null;
     }
   }
 
-  private static String readMountNamespace() throws IOException {
-    return Files.readSymbolicLink(PROCESS_DIRECTORY.resolve("ns/mnt")).toString();
+  private static String readNamespace(String type) throws IOException {
+    return Files.readSymbolicLink(PROCESS_DIRECTORY.resolve("ns/" + type)).toString();
   }
 }

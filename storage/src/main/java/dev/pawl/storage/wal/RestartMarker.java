@@ -132,8 +132,16 @@ public final class RestartMarker {
     return initial.isOld();
   }
 
-  /** Binds the disk to a new marker. Call it once the recovered frames are durable. */
+  /**
+   * Binds the disk to a new marker, and deletes the node's other markers, whose disks will lack the
+   * writes that follow. Call it once the recovered frames are durable.
+   */
   synchronized void start() throws IOException {
+    memory.deleteOtherMarkers(
+        encoded -> {
+          Content other = Content.decode(encoded);
+          return other != null && other.directoryId() == initial.directoryId();
+        });
     for (String name : earlierFileNames) {
       directory.files().delete(directory.path().resolve(name));
     }

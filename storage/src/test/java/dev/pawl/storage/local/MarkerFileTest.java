@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.storage.Format1Check;
+import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.disk.MarkerMemory;
+import dev.pawl.storage.simulated.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledOnOs(OS.LINUX)
 class MarkerFileTest {
@@ -52,8 +57,7 @@ class MarkerFileTest {
     String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
     String otherId = new StringBuilder(bootId).reverse().toString();
 
-    Files.writeString(
-        file, Files.readString(file, ISO_8859_1).replace(bootId, otherId), ISO_8859_1);
+    replaceText(file, bootId, otherId);
 
     assertThat(read("data", ADDRESS)).isEmpty();
   }
@@ -81,6 +85,44 @@ class MarkerFileTest {
     assertThat(read("data", ADDRESS)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 127.0.0.1:7400", "true, 127.0.0.1:7500", "false, 127.0.0.1:7400"})
+  void returnFromAnotherDataDirectoryIsNotProven(boolean isCopy, String otherAddress)
+      throws IOException {
+    long continuityId = runStorage("first", ADDRESS);
+    assertThat(runStorage("first", ADDRESS)).isEqualTo(continuityId);
+    if (isCopy) {
+      copyDirectory("first", "second");
+    }
+
+    runStorage("second", otherAddress);
+
+    assertThat(runStorage("first", ADDRESS)).isNotEqualTo(continuityId);
+  }
+
+  @Test
+  void nodeWithAnotherAddressOrNetworkNamespaceKeepsItsProof() throws IOException {
+    long continuityId = runStorage("first", ADDRESS);
+    runStorage("second", "127.0.0.1:7500");
+    String namespace = Files.readSymbolicLink(Path.of("/proc/self/ns/net")).toString();
+    for (Path file : listMarkers()) {
+      replaceText(file, namespace, new StringBuilder(namespace).reverse().toString());
+    }
+
+    runStorage("third", ADDRESS);
+
+    assertThat(runStorage("first", ADDRESS)).isEqualTo(continuityId);
+  }
+
+  @Test
+  void startKeepsTheMarkerOfARunningNode() throws IOException {
+    try (MarkerMemory _ = open("data", ADDRESS)) {
+      runStorage("second", ADDRESS);
+    }
+
+    assertThat(read("data", ADDRESS)).isEqualTo(CONTENT);
+  }
+
   @Test
   void runtimeDirectoryMustBeATmpfs() {
     assertThatThrownBy(() -> MarkerFile.open(Path.of("/proc"), directory, ADDRESS))
@@ -96,6 +138,34 @@ class MarkerFileTest {
     try (MarkerMemory marker = open(dataName, address)) {
       return marker.read();
     }
+  }
+
+  /** Opens and closes a storage, and returns its continuity id. */
+  private long runStorage(String dataName, String address) throws IOException {
+    try (NodeStorage storage =
+        LocalPlatform.openStorage(
+            directory.resolve(dataName),
+            SimulatedDisk.SMALL_CONFIG,
+            new LocalPlatform.SystemClock(),
+            open(dataName, address),
+            Format1Check.NONE,
+            Throwable::printStackTrace)) {
+      return storage.createLoopStorage(Runnable::run).getContinuityId();
+    }
+  }
+
+  private void copyDirectory(String sourceName, String targetName) throws IOException {
+    Path source = directory.resolve(sourceName);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve(targetName).resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  private static void replaceText(Path file, String text, String replacement) throws IOException {
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace(text, replacement), ISO_8859_1);
   }
 
   private List<Path> listMarkers() throws IOException {
