@@ -65,6 +65,18 @@ Deleting the leader's wait for a snapshot of its own term failed four tests of t
 
 For such entries only, two cases are weaker than in 0.2.0. A disk that is replaced while its peer is demoted gets no second copy of the inputs since the leader's last flush. And below cluster version 4, a copy does not wait for a silent replica that a move has already removed.
 
+## Open: omitted-inputs
+
+A model-run review found that this change had deleted two passing tests of the first of those cases, and had stopped omitting inputs in the test of a move beside two dead sources. `OmittedInputsCopyTest` has them again, unchanged, and all fail:
+
+| Case, with entries that 0.2.0 wrote | In 0.2.0 | Now |
+|---|---|---|
+| A disk is replaced beside a demoted peer, and the leader is the former follower, or has an uncommitted entry | Passed | The new disk lacks the inputs, which only the demoted peer has |
+| The same, with a restarted leader | Failed (core10/02) | The same; core10/02 is fixed only for whole entries |
+| A move's copy needs inputs that only two dead sources have | Ended within 70 s, without them | Still runs after 70 s |
+
+The last is the price of core8/01, whose test demands that the copy waits for those 70 s. Both cannot pass, so it ends with the merging of inputs.
+
 ## Cost
 
 `pawl bench --workload zipf --keys 50000 --rate 30000 --warm-up 10s --duration 30s`, once each on four CPUs of a loaded machine, both verified:

@@ -419,7 +419,7 @@ class HistoryCopyTest {
   }
 
   /** Replaces node 1 with node 4, which is returned. */
-  private static TestNode moveWithoutCopy(TestCluster cluster) {
+  static TestNode moveWithoutCopy(TestCluster cluster) {
     cluster.commitCommands(500);
     TestNode moved = cluster.getNode(4);
     moved.getHost().setHistoryCopyEnabled(false);
@@ -429,14 +429,14 @@ class HistoryCopyTest {
     return moved;
   }
 
-  private static TestNode findDeferredNode(TestCluster cluster, long index) {
+  static TestNode findDeferredNode(TestCluster cluster, long index) {
     return cluster.getNodes().subList(0, 3).stream()
         .filter(it -> it.readEntry(GROUP, index).type() == LogEntry.COMMAND_WITHOUT_INPUTS)
         .findFirst()
         .orElseThrow();
   }
 
-  private static TestCluster createCluster() {
+  static TestCluster createCluster() {
     TestCluster cluster = new TestCluster(1, 6, TestCluster.SMALL_CONFIG);
     for (TestNode node : cluster.getNodes()) {
       node.disk.setConfig(SimulatedDisk.SMALL_CONFIG.withHistory(Duration.ofMinutes(2), 256 << 20));
