@@ -598,6 +598,7 @@ class DataLossTest {
   void acceptedLossAppliesNoRemovalThatTheLostSuccessorDidNotApply(
       boolean isDeposed, boolean survivorIsFollower) {
     Set<Boolean> successorOutcomes = new HashSet<>();
+    Set<Boolean> answerOutcomes = new HashSet<>();
     for (long delayNanos = 0; delayNanos <= 4_000_000; delayNanos += 250_000) {
       createCluster(survivorIsFollower ? 5 : 3, 1);
       deploy("kept");
@@ -609,9 +610,11 @@ class DataLossTest {
           getReplicaIds(0).stream().filter(id -> !minorityIds.contains(id)).toList();
       ChangeId changeId = cluster.beginChange();
       cluster.events.schedule(delayNanos, () -> cluster.isolate(minorityIds));
-      var _ =
+      var answer =
           cluster.submitChange(leaderId, Principal.OPERATOR, new RemoveTenant("acme"), changeId);
       cluster.events.runFor(isDeposed ? 3_000 : 100);
+      boolean isAnswered = answer.isDone() && !answer.isCompletedExceptionally();
+      answerOutcomes.add(isAnswered);
       int survivorId = minorityIds.getLast();
       cluster.kill(survivorId);
       if (survivorIsFollower) {
@@ -620,16 +623,19 @@ class DataLossTest {
       cluster.heal();
       boolean isKept = !cluster.callCatalog(new ListStreams(null)).streams().isEmpty();
       successorOutcomes.add(isKept);
+      assertThat(isAnswered && isKept).as("the successor lacks an answered removal").isFalse();
 
       wipeAndStart(majorityIds, minorityIds.stream().mapToInt(id -> id).toArray());
       runPrintedCommand(survivorId);
 
-      if (isKept) {
-        assertThat(cluster.callCatalog(new ListStreams(null)).streams())
-            .as("streams after the loss, with a delay of %d ns", delayNanos)
-            .hasSize(1);
-      }
+      // A removal that the successor applied may be lost only if it was not answered.
+      List<Integer> allowedCounts = isAnswered ? List.of(0) : isKept ? List.of(1) : List.of(0, 1);
+      assertThat(cluster.callCatalog(new ListStreams(null)).streams().size())
+          .as("streams after the loss, with a delay of %d ns", delayNanos)
+          .isIn(allowedCounts)
+          .isEqualTo(cluster.callCatalog(new ListTenants()).tenants().size());
     }
+    assertThat(answerOutcomes).containsExactlyInAnyOrder(false, true);
     assertThat(successorOutcomes).containsExactlyInAnyOrder(false, true);
   }
 
