@@ -13,3 +13,15 @@ Deleting `verifiedEnd` would be simpler and as safe. But behind a refused tenant
 That costs one read for each such mark whose record does not come by, where it was at most four per stream; only compaction after a crash makes that common.
 
 `SourcePositionsTest` has the mix `ROLLED_BACK`, whose source restarts after errors. It failed at seed 1 before, and all mixes pass 30,000 seeds.
+
+## Records that no earlier stream got
+
+A namesake skipped every record below its start that a checkpoint had passed. But a checkpoint also passes records at a forward reset, with a token that does not reach the name, and while the source feeds a standby cluster. Then 0 of 20 applied, with no dead letter.
+
+| Option | Result |
+|---|---|
+| Never skip | Each restore of any tenant would copy all retained records of every removed tenant to the dead letters |
+| Apply them | Needs the exact set of such offsets for each name, and an earlier stream may have got some |
+| **One range in the checkpoint that covers them** (`DeliveryGap`) | Chosen. Records in it become dead letters. It shrinks as a later read passes it |
+
+A change of the cluster's id, or a falling history id, puts all earlier offsets in the range. So that a restore into a new cluster still skips a predecessor's records, a start stores the offset up to which no gap existed when it was written.

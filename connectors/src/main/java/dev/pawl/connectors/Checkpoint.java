@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * version 1: TOPIC_ID
  * version 2: 2 TOPIC_ID FIRST_OFFSET IS_FIRST_OFFSET_ASSUMED HISTORY_ID EPOCH_END...
  * version 3: 3 TOPIC_ID FIRST_OFFSET IS_FIRST_OFFSET_ASSUMED HISTORY_ID
- *            ROUTING SETTLED_END BOUND VERIFIED_END LEADER_EPOCH SAMPLES EPOCH_END...
+ *            ROUTING SETTLED_END BOUND VERIFIED_END LEADER_EPOCH SAMPLES GAP EPOCH_END...
  * </pre>
  *
  * @param position a {@link LogPosition}, whose leader epoch identifies the log. It has no epoch
@@ -57,9 +57,21 @@ record Checkpoint(
    * @param verifiedEnd the position from which on the samples do not show that the marks are of the
    *     same log, or {@link LogPosition#NONE}. A mark that skips a later record is verified
    */
-  record Delivery(String routing, long settledEnd, long bound, long verifiedEnd) {
+  record Delivery(String routing, long settledEnd, long bound, long verifiedEnd, DeliveryGap gap) {
     Delivery withSettledEnd(long position) {
-      return new Delivery(routing, position, bound, verifiedEnd);
+      return new Delivery(routing, position, bound, verifiedEnd, gap);
+    }
+
+    Delivery withBound(long newBound) {
+      return new Delivery(routing, settledEnd, newBound, verifiedEnd, gap);
+    }
+
+    Delivery withVerifiedEnd(long position) {
+      return new Delivery(routing, settledEnd, bound, position, gap);
+    }
+
+    Delivery withRouting(String newRouting) {
+      return new Delivery(newRouting, settledEnd, bound, verifiedEnd, gap);
     }
   }
 
@@ -74,7 +86,8 @@ record Checkpoint(
   private static final Pattern VERSIONS_2_AND_3 =
       Pattern.compile(
           "(2|3) [\\w-]{22} \\d{1,18} (true|false) \\d{1,18}"
-              + "( \\S+( \\d{1,19}){3} -?\\d{1,9} \\d+:[-\\d:,]+)?( \\d{1,19})*");
+              + "( \\S+( \\d{1,19}){3} -?\\d{1,9} \\d+:[-\\d:,]+"
+              + " -?\\d{1,19}(:\\d{1,18}){2})?( \\d{1,19})*");
 
   Checkpoint {
     epochEnds =
@@ -106,7 +119,7 @@ record Checkpoint(
         isFirstOffsetAssumed,
         historyId,
         epochEnds,
-        new Delivery("", position, LogPosition.NONE, LogPosition.NONE),
+        new Delivery("", position, LogPosition.NONE, LogPosition.NONE, DeliveryGap.NONE),
         LogPosition.NO_EPOCH,
         RecordSamples.startAt(position));
   }
@@ -140,7 +153,7 @@ record Checkpoint(
             Long.parseLong(fields[2]),
             Boolean.parseBoolean(fields[3]),
             Long.parseLong(fields[4]),
-            Arrays.stream(fields).skip(isVersion2 ? 5 : 11).map(Long::valueOf).toList());
+            Arrays.stream(fields).skip(isVersion2 ? 5 : 12).map(Long::valueOf).toList());
     return isVersion2
         ? checkpoint
         : checkpoint
@@ -149,13 +162,13 @@ record Checkpoint(
                     URLDecoder.decode(fields[5], UTF_8),
                     Long.parseLong(fields[6]),
                     Long.parseLong(fields[7]),
-                    Long.parseLong(fields[8])))
+                    Long.parseLong(fields[8]), DeliveryGap.parse(fields[11])))
             .withSamples(Integer.parseInt(fields[9]), RecordSamples.parse(fields[10]));
   }
 
   OffsetAndMetadata toKafkaOffset() {
     String prefix =
-        "3 %s %s %s %s %s %s %s %s %s %s"
+        "3 %s %s %s %s %s %s %s %s %s %s %s"
             .formatted(
                 topicId,
                 firstOffset,
@@ -166,7 +179,7 @@ record Checkpoint(
                 delivery.bound(),
                 delivery.verifiedEnd(),
                 leaderEpoch,
-                samples.encode());
+                samples.encode(), delivery.gap().encode());
     return LogPosition.toKafkaOffset(
         position, epochEnds.stream().map(end -> " " + end).collect(joining("", prefix, "")));
   }
@@ -215,12 +228,27 @@ record Checkpoint(
 
   Checkpoint withBound(long bound) {
     return withDelivery(
-        new Delivery(delivery.routing(), delivery.settledEnd(), bound, delivery.verifiedEnd()));
+        delivery.withBound(bound));
   }
 
   Checkpoint withVerifiedEnd(long verifiedEnd) {
     return withDelivery(
-        new Delivery(delivery.routing(), delivery.settledEnd(), delivery.bound(), verifiedEnd));
+        delivery.withVerifiedEnd(verifiedEnd));
+  }
+
+  Checkpoint withGap(DeliveryGap gap) {
+    return withDelivery(
+        new Delivery(
+            delivery.routing(), delivery.settledEnd(), delivery.bound(), delivery.verifiedEnd(), gap));
+  }
+
+  /** Returns the checkpoint for a source that feeds the cluster with {@code clusterId}. */
+  Checkpoint withCluster(long clusterId) {
+    return withGap(delivery.gap().withCluster(clusterId, getSettledOffset()));
+  }
+
+  long getSettledOffset() {
+    return LogPosition.getOffset(delivery.settledEnd());
   }
 
   /** Fails if the records before this checkpoint had another {@code routing}. */
@@ -233,7 +261,7 @@ record Checkpoint(
               .formatted(delivery.routing(), routing));
     }
     return withDelivery(
-        new Delivery(routing, delivery.settledEnd(), delivery.bound(), delivery.verifiedEnd()));
+        delivery.withRouting(routing));
   }
 
   Checkpoint withSamples(int newLeaderEpoch, RecordSamples newSamples) {
@@ -263,7 +291,8 @@ record Checkpoint(
   Checkpoint resetTo(long offset, PartitionLog log, boolean isFirstStart) {
     long newPosition = log.fetchPosition(offset);
     long newFirstOffset = offset > getOffset() ? offset : Math.min(firstOffset, offset);
-    Checkpoint reset = moveTo(newPosition, newFirstOffset, isFirstStart && offset > 0, epochEnds);
+    Checkpoint reset = moveTo(newPosition, newFirstOffset, isFirstStart && offset > 0, epochEnds)
+.withGap(delivery.gap().withRange(getSettledOffset(), offset));
     OptionalInt validCount = samples.countValidSamples(log);
     return (validCount.isEmpty() ? reset.withUnsettledRest() : reset)
         .withSamples(LogPosition.NO_EPOCH, samples.keepFirst(validCount.orElse(0), newPosition));

@@ -57,6 +57,7 @@ final class CheckpointStore implements AutoCloseable {
   private final String topic;
   private final String topicId;
   private final String routing;
+  private final long pawlClusterId;
   private final CompactedTopic copyTopic;
   private final Producer<byte[], byte[]> producer;
 
@@ -67,7 +68,9 @@ final class CheckpointStore implements AutoCloseable {
       KafkaCluster kafka,
       Admin admin,
       Consumer<byte[], byte[]> member,
-      KafkaSource.Options options) {
+      KafkaSource.Options options,
+ long pawlClusterId) {
+    this.pawlClusterId = pawlClusterId;
     this.kafka = kafka;
     this.admin = admin;
     this.member = member;
@@ -114,7 +117,7 @@ final class CheckpointStore implements AutoCloseable {
               .startsWith(BOUND_COPY_PREFIX)) {
         checkpoint = checkpoint.withBound(legacy.findDeliveryBound());
       }
-      result.put(partition, new Stored(checkpoint.withRouting(routing), legacy));
+      result.put(partition, new Stored(checkpoint.withRouting(routing).withCluster(pawlClusterId), legacy));
     }
     return result;
   }

@@ -1,5 +1,6 @@
 package dev.pawl.connectors;
 
+import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
@@ -50,6 +51,9 @@ final class PartitionProgress {
   private @Nullable ConsumerRecord<byte[], byte[]> lastUnsampledRecord;
   private final @Nullable Recount recount;
   private boolean hasVerifiedLog;
+
+  /** The records that this member's token did not reach. */
+  private DeliveryGap ownGap = DeliveryGap.NONE;
 
   /** See {@link Checkpoint.Delivery}. */
   private long verifiedEnd;
@@ -117,6 +121,28 @@ final class PartitionProgress {
   }
 
   /**
+   * Returns whether an earlier read gave the record at {@code position} to the stream that had its
+   * name in this cluster, or else made it a dead letter, unless Kafka has replaced it since.
+   *
+   * @param deliveredOffset see {@link SourceStart#deliveredOffset}, or 0
+   */
+  boolean wasDelivered(long position, long deliveredOffset) {
+    long offset = LogPosition.getOffset(position);
+    return position < getSettledEnd()
+        && (offset < deliveredOffset || !start.delivery().gap().containsOffset(offset));
+  }
+
+  /** Notes that the record at {@code position} is a dead letter, although its stream may exist. */
+  void onOutOfReach(long position) {
+    long offset = LogPosition.getOffset(position);
+    ownGap = ownGap.withRange(offset, offset + 1);
+  }
+
+  private DeliveryGap addOwnGap(DeliveryGap gap) {
+    return gap.withRange(ownGap.firstOffset(), ownGap.endOffset());
+  }
+
+  /**
    * Returns whether the record at {@code position} was in the log that had {@code laterPosition}.
    */
   boolean isInLogOf(long position, long laterPosition) {
@@ -141,13 +167,22 @@ final class PartitionProgress {
   }
 
   /**
-   * Returns the position from which on no member has delivered a record under the name of a new
-   * stream. Call it after a commit that followed the stream's lookup.
+   * Returns the start of a new stream, from which on no member has delivered a record under its
+   * name. Call it after a commit that followed the stream's lookup.
    *
    * @param ownEnd the end of this member's deliveries under that name
    */
-  long findStreamStart(long ownEnd) {
-    long start = Math.max(getSettledEnd(), ownEnd);
+  SourceStart createStreamStart(int streamId, long ownEnd, boolean isAfterRemoval) {
+    long knownEnd = Math.max(getSettledEnd(), ownEnd);
+    return new SourceStart(
+        streamId,
+        getSourceName(),
+        findStreamStart(knownEnd),
+        isAfterRemoval,
+        addOwnGap(start.delivery().gap()).findDeliveredEnd(LogPosition.getOffset(knownEnd)));
+  }
+
+  private long findStreamStart(long start) {
     long earlierEnd = deliveryBound.getEarlierEnd();
     if (earlierEnd <= start) {
       return start;
@@ -296,9 +331,12 @@ final class PartitionProgress {
         position < deliveryBound.getEarlierEnd()
             ? position
             : Math.min(unverifiedPosition, getReadPosition());
+    DeliveryGap gap =
+        start.delivery().gap().withoutRange(start.getOffset(), LogPosition.getOffset(position));
     Checkpoint checkpoint =
         start
             .withPosition(position, epochEnds)
+            .withGap(addOwnGap(gap))
             .withVerifiedEnd(Math.max(verifiedEnd, comparedEnd))
             .withBound(deliveryBound.proposeBound(getReadPosition(), isClosing))
             .withSamples(leaderEpoch, samples);
@@ -373,8 +411,12 @@ final class PartitionProgress {
       Supplier<OptionalLong> lowestMark,
       ObjLongConsumer<Checkpoint> lossListener) {
     long startOffset = log.fetchStartOffset();
-    Checkpoint checkpoint = validateCheckpoint(group, log, latest, startOffset);
     long historyId = latestHistoryId;
+    // A history id falls only if the source has fed a copy of this cluster's disks.
+    long foreignEnd = historyId < latest.historyId() ? latest.getSettledOffset() : 0;
+    Checkpoint checkpoint =
+        validateCheckpoint(group, log, latest, startOffset)
+            .withGap(latest.delivery().gap().withRange(0, foreignEnd));
     OptionalLong mark =
         historyId == checkpoint.historyId() ? OptionalLong.empty() : lowestMark.get();
     if (mark.isEmpty()) {

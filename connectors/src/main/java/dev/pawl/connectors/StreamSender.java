@@ -240,10 +240,13 @@ final class StreamSender {
         pending != null && pending.position <= resolving.lastPosition();
         pending = queue.peekUnsent()) {
       if (target.isAfterRemoval()
-          && pending.position < progress.getSettledEnd()
+          && progress.wasDelivered(pending.position, /* deliveredOffset= */ 0)
           && progress.isInLogOf(pending.position, progress.getSettledEnd())) {
         queue.removeUnsent();
       } else {
+        if (refusal.code() != ErrorCode.NOT_FOUND) {
+          progress.onOutOfReach(pending.position);
+        }
         String prefix =
             pending.position < appliedEnd
                 ? "OUTCOME_UNKNOWN: an earlier read may have applied this record; "
@@ -298,10 +301,9 @@ final class StreamSender {
         confirming.source().getMarks().stream().anyMatch(mark -> !mark.listMessages().isEmpty());
     return storeStart(
         confirming.source(),
-        new SourceStart(
+        progress.createStreamStart(
             confirming.target().getStreamId(),
-            progress.getSourceName(),
-            progress.findStreamStart(getDeliveredEnd()),
+            getDeliveredEnd(),
             confirming.target().isAfterRemoval() && !hasMarks));
   }
 

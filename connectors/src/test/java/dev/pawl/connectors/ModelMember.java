@@ -33,6 +33,9 @@ final class ModelMember {
             .withHistoryId(0)
             .toKafkaOffset();
     ModelMember owner;
+
+    /** That of the Pawl cluster which the next member feeds. */
+    long clusterId = 1;
   }
 
   /** A stream of Pawl. */
@@ -85,7 +88,7 @@ final class ModelMember {
     this.log = log;
     this.group = group;
     group.owner = this;
-    start(new Resumption(Checkpoint.parse(group.offset), null));
+    start(new Resumption(Checkpoint.parse(group.offset).withCluster(group.clusterId), null));
   }
 
   PartitionProgress getProgress() {
@@ -134,6 +137,12 @@ final class ModelMember {
     }
   }
 
+  /** Drops the queued records, as a token does that does not reach their stream. */
+  void rejectAll() {
+    queue.forEach(pending -> progress.onOutOfReach(pending.position));
+    queue.clear();
+  }
+
   /** The answer to the last record is lost, so the source opens again and repeats it. */
   void loseAnswer() {
     if (lastDelivered != null && filter.getUnverifiedPosition() == LogPosition.NONE) {
@@ -178,8 +187,7 @@ final class ModelMember {
       if (!tryCommit(/* isClosing= */ false)) {
         return false;
       }
-      long position = progress.findStreamStart(queue.getFirst().position);
-      current.start = new SourceStart(0, progress.getSourceName(), position, true);
+      current.start = progress.createStreamStart(0, queue.getFirst().position, true);
     }
     stream = current;
     marks = openedMarks;

@@ -10,9 +10,17 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Recreates a stream while earlier owners of its Kafka partition go on at any later time. */
 class StreamStartsTest {
+  enum Bypass {
+    RESET,
+    TOKEN,
+    STANDBY
+  }
+
   private static final class Model {
     final ModelLog log = new ModelLog();
     final Group group = new Group();
@@ -52,6 +60,38 @@ class StreamStartsTest {
       }
     }
 
+    /** Moves the group's offset to the log's end without a delivery to this cluster. */
+    void bypassCluster(Bypass bypass, int recordCount) {
+      group.owner.tryCommit(/* isClosing= */ true);
+      log.append(recordCount);
+      if (bypass == Bypass.RESET) {
+        resetOffset(log.endOffset);
+      } else {
+        group.clusterId = bypass == Bypass.STANDBY ? 2 : 1;
+        ModelMember member = new ModelMember(log, group);
+        Stream standby = new Stream(false);
+        for (int step = 0; step < 2; step++) {
+          member.read(Integer.MAX_VALUE);
+        }
+        member.tryCommit(/* isClosing= */ false);
+        if (bypass == Bypass.STANDBY) {
+          member.deliver(standby, Integer.MAX_VALUE, _ -> {});
+        } else {
+          member.rejectAll();
+        }
+        member.tryCommit(/* isClosing= */ true);
+        group.clusterId = 1;
+      }
+      resetOffset(0);
+      members.clear();
+      members.add(new ModelMember(log, group));
+    }
+
+    void resetOffset(long offset) {
+      group.offset =
+          Checkpoint.parse(group.offset).resetTo(offset, log.open(), false).toKafkaOffset();
+    }
+
     /** Returns the ids that all streams have applied. */
     List<Integer> runSeed(int seed, boolean hasPausedOwners) {
       Random random = new Random(seed);
@@ -81,6 +121,27 @@ class StreamStartsTest {
       assertThat(appliedIds).as("seed %d", seed).doesNotHaveDuplicates();
       model.deadLetterIds.addAll(appliedIds);
       assertThat(model.deadLetterIds).as("seed %d", seed).isEqualTo(Set.copyOf(model.listIds()));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void secondReadSkipsNoRecordThatBypassedTheCluster(Bypass bypass) {
+    for (int seed = 0; seed < 500; seed++) {
+      Model model = new Model();
+      Random random = new Random(seed);
+      for (int step = 1; step <= 60; step++) {
+        model.runStep(random, /* hasPausedOwners= */ true);
+        if (step % 30 == 0) {
+          model.bypassCluster(bypass, random.nextInt(1, 10));
+        }
+      }
+
+      List<Integer> appliedIds = model.runSeed(seed, /* hasPausedOwners= */ true);
+
+      assertThat(appliedIds).as("seed %d", seed).doesNotHaveDuplicates();
+      model.deadLetterIds.addAll(appliedIds);
+      assertThat(model.deadLetterIds).as("seed %d", seed).containsAll(model.listIds());
     }
   }
 

@@ -62,26 +62,44 @@ class UnseenStreamTest extends ConnectorTestBase {
   @Test
   void resetAppliesTheRecordsThatWereBeyondTheReachOfTheToken() throws Exception {
     Route route = createStream("token");
-    createStream("token-owner");
-    TopicPartition partition = createPartition("token");
+
+    readAgainAfterNarrowToken(route);
+
+    checkRounds(route, 1, 2);
+  }
+
+  @Test
+  void namesakeSkipsNoRecordThatWasBeyondTheReachOfTheToken() throws Exception {
+    Route route = createStream("unreached");
+    recreateTenant(route);
+
+    readAgainAfterNarrowToken(route);
+
+    List<String> errors = readDeadLetterErrors("unreached");
+    assertThat(errors.size() + readUncommittedOutputs(route).size()).isEqualTo(3 * KEY_COUNT);
+    assertThat(errors.subList(KEY_COUNT, errors.size()))
+        .allMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
+  }
+
+  private void readAgainAfterNarrowToken(Route route) throws Exception {
+    String name = route.tenant();
+    createStream(name + "-owner");
+    TopicPartition partition = createPartition(name);
     writeRounds(partition, route + "/", 1, 1);
-    String token = client.getAdmin().createToken("token-owner", Principal.Role.SEND).secret();
+    String token = client.getAdmin().createToken(name + "-owner", Principal.Role.SEND).secret();
     ChildJvm source =
         startConnector(
             "source",
-            "token",
-            "token",
+            name,
+            name,
             BY_PREFIX,
             "--dead-letter-topic=dead-letters",
             "--threads=1",
             "--token=" + token);
-    waitForCommitAtEnd("token", partition);
+    waitForCommitAtEnd(name, partition);
     source.stop();
-    kafka.commitOffset("token", partition, new OffsetAndMetadata(0));
-
+    kafka.commitOffset(name, partition, new OffsetAndMetadata(0));
     deliverRound(partition, route, 2);
-
-    checkRounds(route, 1, 2);
   }
 
   @Test

@@ -59,12 +59,14 @@ public sealed interface ConnectorBinding {
    *
    * @param isAfterRemoval whether the streams that took the earlier records were removed on
    *     request. Otherwise Pawl may have lost those records
+   * @param deliveredOffset the Kafka offset before which those streams are known to have got every
+   *     record that is no dead letter, whichever cluster the source feeds later
    */
-  record SourceStart(int streamId, String source, long sequence, boolean isAfterRemoval)
+  record SourceStart(int streamId, String source, long sequence, boolean isAfterRemoval, long deliveredOffset)
       implements StreamBinding {
     @Override
     public SourceStart moveToStream(int newStreamId) {
-      return new SourceStart(newStreamId, source, sequence, isAfterRemoval);
+      return new SourceStart(newStreamId, source, sequence, isAfterRemoval, deliveredOffset);
     }
   }
 

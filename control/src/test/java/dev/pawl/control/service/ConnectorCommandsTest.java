@@ -62,11 +62,11 @@ class ConnectorCommandsTest {
   @Test
   void startIsWrittenOnceAndGoesWithItsStream() {
     int streamId = createStream("gps");
-    SourceStart first = new SourceStart(streamId, "kafka/in/gps/0", 10, true);
+    SourceStart first = new SourceStart(streamId, "kafka/in/gps/0", 10, true, 0);
     setStart(first);
-    setStart(new SourceStart(streamId, "kafka/other/gps/0", 5, true));
+    setStart(new SourceStart(streamId, "kafka/other/gps/0", 5, true, 0));
 
-    assertThat(setStart(new SourceStart(streamId, first.source(), 20, true))).isEqualTo(first);
+    assertThat(setStart(new SourceStart(streamId, first.source(), 20, true, 0))).isEqualTo(first);
     assertThat(resolve("gps", true).starts()).containsExactly(first);
     removeStream("gps");
     assertThat(catalog.getConnectorBindings().getRows()).hasSize(1);
@@ -120,7 +120,7 @@ class ConnectorCommandsTest {
     principal = new Principal(99, Principal.Role.SEND);
 
     assertThat(resolve("missing", true).refusal().code()).isEqualTo(ErrorCode.PERMISSION_DENIED);
-    assertThatThrownBy(() -> setStart(new SourceStart(streamId, "source", 1, true)))
+    assertThatThrownBy(() -> setStart(new SourceStart(streamId, "source", 1, true, 0)))
         .hasMessageContaining("does not exist");
     assertThatThrownBy(() -> findSink(streamId)).hasMessageContaining("does not exist");
     assertThat(catalog.getConnectorBindings().getRows()).isEmpty();
