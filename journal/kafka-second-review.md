@@ -25,3 +25,8 @@ A namesake skipped every record below its start that a checkpoint had passed. Bu
 | **One range in the checkpoint that covers them** (`DeliveryGap`) | Chosen. Records in it become dead letters. It shrinks as a later read passes it |
 
 A change of the cluster's id, or a falling history id, puts all earlier offsets in the range. So that a restore into a new cluster still skips a predecessor's records, a start stores the offset up to which no gap existed when it was written.
+
+## An offset without a record
+
+In a topic that is not compacted, a sampled offset without a record counted as a transaction marker of another log. So a record that an earlier `cleanup.policy` had compacted stopped the source. Ignoring such offsets would miss a marker at a reused one.
+The consumer hides control batches, but with `max.partition.fetch.bytes=1` its position shows where each batch ends, and a marker is a batch of one offset. The empty batch that Kafka keeps for a producer's last single record looks the same, and still stops the source.

@@ -138,16 +138,54 @@ class PartitionLog {
         offset + 1,
         LogPosition.getEpoch(position),
         record -> checksums.add(RecordSamples.computeChecksum(record)))) {
-      throw new PawlException(
-          ErrorCode.UNAVAILABLE,
-          "cannot read offset %d of Kafka partition %s".formatted(offset, partition));
+      throw createReadError(offset);
     }
     if (!checksums.isEmpty()) {
       return OptionalLong.of(checksums.getFirst());
     }
-    return offset < fetchStartOffset() || isCompactionEnabled()
+    return offset < fetchStartOffset() || isCompactionEnabled() || !isTransactionMarker(offset)
         ? OptionalLong.empty()
         : OptionalLong.of(MARKER_CHECKSUM);
+  }
+
+  /**
+   * Returns whether {@code offset}, which has no record, has a batch of its own, as a transaction
+   * marker does. Compaction under an earlier policy leaves no batch there, or one that begins
+   * earlier. A consumer hides both, except for its position after a fetch of one batch.
+   */
+  boolean isTransactionMarker(long offset) {
+    return fetchBatchEnd(offset) == offset + 1
+        && (offset <= fetchStartOffset() || fetchBatchEnd(offset - 1) == offset);
+  }
+
+  /** Returns the end of the first record batch that ends after {@code offset}. */
+  private long fetchBatchEnd(long offset) {
+    // A broker returns the first batch even if it exceeds the limit.
+    Map<String, Object> overrides =
+        Map.of(
+            ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+            1,
+            ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+            Integer.MAX_VALUE);
+    try (Consumer<byte[], byte[]> consumer =
+        kafka.createConsumer(IsolationLevel.READ_UNCOMMITTED, overrides)) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, offset);
+      long startNanos = System.nanoTime();
+      while (!hasElapsed(startNanos, READ_TIMEOUT)) {
+        OffsetAndMetadata next = consumer.poll(POLL_TIMEOUT).nextOffsets().get(partition);
+        if (next != null && next.offset() > offset) {
+          return next.offset();
+        }
+      }
+    }
+    throw createReadError(offset);
+  }
+
+  private PawlException createReadError(long offset) {
+    return new PawlException(
+        ErrorCode.UNAVAILABLE,
+        "cannot read offset %d of Kafka partition %s".formatted(offset, partition));
   }
 
   /** Returns true if the topic's configuration is not readable. */

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -23,6 +25,7 @@ final class ModelLog {
 
   final NavigableMap<Long, ConsumerRecord<byte[], byte[]>> recordsByOffset = new TreeMap<>();
   private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>(Map.of(0, 0L));
+  private final NavigableSet<Long> markerOffsets = new TreeSet<>();
   long startOffset;
   long endOffset;
   boolean isCompacted;
@@ -62,12 +65,13 @@ final class ModelLog {
 
   /** Takes an offset, as the end of a transaction does. */
   void appendMarker() {
-    endOffset++;
+    markerOffsets.add(endOffset++);
   }
 
   void truncate(long offset) {
     int epoch = getEpoch();
     recordsByOffset.tailMap(offset).clear();
+    markerOffsets.tailSet(offset).clear();
     startOffsetsByEpoch.values().removeIf(start -> start >= offset);
     startOffsetsByEpoch.putIfAbsent(epoch, offset);
     endOffset = offset;
@@ -112,6 +116,11 @@ final class ModelLog {
       @Override
       boolean isCompactionEnabled() {
         return isCompacted;
+      }
+
+      @Override
+      boolean isTransactionMarker(long offset) {
+        return markerOffsets.contains(offset);
       }
 
       @Override

@@ -184,7 +184,8 @@ class SourcePositionsTest {
 
     /** Returns false if the source has stopped with an error. */
     boolean run() {
-      log.isCompacted = mix.faults.contains(Fault.COMPACTION);
+      // Otherwise an earlier cleanup.policy has compacted it.
+      log.isCompacted = mix.faults.contains(Fault.COMPACTION) && random.nextBoolean();
       try {
         for (int step = 0; step < 60; step++) {
           switch (random.nextInt(8)) {

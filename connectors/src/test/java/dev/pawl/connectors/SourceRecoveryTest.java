@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -106,19 +107,7 @@ class SourceRecoveryTest extends ConnectorTestBase {
       waitForCommitAtEnd(name, partition);
       source.stop();
     }
-    setTopicConfig("policy", "segment.ms", "1000");
-    setTopicConfig("policy", "cleanup.policy", "compact");
-    waitUntil(
-        "round 1 is compacted",
-        () -> {
-          // Kafka compacts a segment only after a write has closed it.
-          writeRecords("policy", List.of("filler"), "0".getBytes(UTF_8));
-          List<Long> offsets = new ArrayList<>();
-          kafka.readRecords(
-              List.of(partition), new HashMap<>(), record -> offsets.add(record.offset()));
-          return !offsets.contains(0L);
-        });
-    setTopicConfig("policy", "cleanup.policy", "delete");
+    compactFirstRecord(partition);
     kafka.deleteGroup("deleted");
     kafka.commitOffset("reset", partition, new OffsetAndMetadata(0));
 
@@ -133,6 +122,49 @@ class SourceRecoveryTest extends ConnectorTestBase {
     waitForCommitAtEnd("committed", partition);
     assertThat(readUncommittedOutputs(new Route("committed", "events")))
         .hasSizeGreaterThan(KEY_COUNT);
+  }
+
+  @Test
+  void offsetThatAnEarlierPolicyHasCompactedIsNoTransactionMarker() throws Exception {
+    TopicPartition partition = createPartition("markers");
+    try (var producer =
+        kafka.getClients().createProducer(Map.of("transactional.id", "markers", "linger.ms", 9000))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      // Compaction removes a whole batch at offset 0, and the end of a batch at offset 2.
+      for (List<String> batch :
+          List.of(List.of("old"), List.of("kept", "old"), List.of("other", "old"))) {
+        for (String key : batch) {
+          var _ = producer.send(new ProducerRecord<>("markers", key.getBytes(UTF_8), new byte[1]));
+        }
+        producer.flush();
+      }
+      producer.commitTransaction();
+    }
+    PartitionLog log = new PartitionLog(kafka.getClients(), partition);
+    waitUntil("the marker is written", () -> kafka.fetchEndOffset(partition) == 6);
+    compactFirstRecord(partition);
+
+    assertThat(LongStream.range(0, 6))
+        .map(offset -> log.fetchChecksum(LogPosition.of(LogPosition.NO_EPOCH, offset)).isPresent())
+        .containsExactly(false, true, false, true, true, true);
+  }
+
+  /** Leaves the topic with {@code cleanup.policy=delete}. */
+  private void compactFirstRecord(TopicPartition partition) throws Exception {
+    setTopicConfig(partition.topic(), "segment.ms", "1000");
+    setTopicConfig(partition.topic(), "cleanup.policy", "compact");
+    waitUntil(
+        "offset 0 is compacted",
+        () -> {
+          // Kafka compacts a segment only after a write has closed it.
+          writeRecords(partition.topic(), List.of("filler"), "0".getBytes(UTF_8));
+          List<Long> offsets = new ArrayList<>();
+          kafka.readRecords(
+              List.of(partition), new HashMap<>(), record -> offsets.add(record.offset()));
+          return !offsets.contains(0L);
+        });
+    setTopicConfig(partition.topic(), "cleanup.policy", "delete");
   }
 
   private ChildJvm startPolicySource(String name) throws IOException {
