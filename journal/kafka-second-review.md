@@ -30,3 +30,8 @@ A change of the cluster's id, or a falling history id, puts all earlier offsets 
 
 In a topic that is not compacted, a sampled offset without a record counted as a transaction marker of another log. So a record that an earlier `cleanup.policy` had compacted stopped the source. Ignoring such offsets would miss a marker at a reused one.
 The consumer hides control batches, but with `max.partition.fetch.bytes=1` its position shows where each batch ends, and a marker is a batch of one offset. The empty batch that Kafka keeps for a producer's last single record looks the same, and still stops the source.
+
+## A start in a lost log
+
+After the remedy for reused offsets, a namesake made dead letters of 100 of 150 new records, since its start was a position of the lost log. Deleting the start with the source does not help: after a reset, the next one is the log's end.
+Setting it to 0 would give the stream its predecessor's records at any later second read. So `source delete` releases the start, and the next open lowers it to the stream's first record that no checkpoint has passed.

@@ -1,6 +1,8 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.ListedSource;
@@ -66,6 +68,9 @@ record SourceAdmin(PawlClient client, int streamId) {
     // A restored source may have only filters, which no open reports.
     boolean isRestored = client.getRouting().partitioner().findOrigin(streamId) != null;
     if (!isRestored && marks.stream().allMatch(reply -> reply.marks().isEmpty())) {
+      if (tryReleaseStart(sourceId)) {
+        return;
+      }
       throw new PawlException(ErrorCode.NOT_FOUND, "the stream has no source " + description);
     }
     long epoch = marks.stream().mapToLong(OpenedMarks::highestEpoch).max().orElseThrow() + 1;
@@ -87,9 +92,24 @@ record SourceAdmin(PawlClient client, int streamId) {
           : refusal.toUnknownOutcome(partialEffect);
     }
     try {
+      tryReleaseStart(sourceId);
       PawlClient.await(client.callPartitions(new DeleteSource(streamId, sourceId, epoch)));
     } catch (PawlException e) {
       throw e.toUnknownOutcome(partialEffect);
+    }
+  }
+
+  /** Returns whether a Kafka source had stored where this recreated stream starts. */
+  private boolean tryReleaseStart(long sourceId) {
+    try {
+      return PawlClient.await(
+              client.call(Frames.CATALOG_GROUP, new ReleaseSourceStart(streamId, sourceId)))
+          .exists();
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
+      return false; // A cluster below version 4 has no starts.
     }
   }
 

@@ -85,7 +85,7 @@ record LegacyBindings(Map<String, String> valuesByKey) {
     }
     boolean isAfterRemoval = previous == null || original.followsClosely(previous);
     if (start != null) {
-      SourceStart imported = new SourceStart(streamId, source, start, isAfterRemoval, LogPosition.getOffset(start));
+      SourceStart imported = new SourceStart(streamId, source, start, isAfterRemoval, LogPosition.getOffset(start), /* isReleased= */ false);
       return new RouteTarget(
           target.stream(), null, false, false, start == 0 ? List.of() : List.of(imported));
     }

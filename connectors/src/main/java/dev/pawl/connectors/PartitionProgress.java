@@ -171,15 +171,17 @@ final class PartitionProgress {
    * name. Call it after a commit that followed the stream's lookup.
    *
    * @param ownEnd the end of this member's deliveries under that name
+   * @param wasReleased whether an operator has deleted the source, as after a loss of the records
+   *     that earlier owners have delivered, and has chosen where to go on
    */
-  SourceStart createStreamStart(int streamId, long ownEnd, boolean isAfterRemoval) {
+  SourceStart createStreamStart(int streamId, long ownEnd, boolean isAfterRemoval, boolean wasReleased) {
     long knownEnd = Math.max(getSettledEnd(), ownEnd);
     return new SourceStart(
         streamId,
         getSourceName(),
-        findStreamStart(knownEnd),
+        wasReleased ? knownEnd : findStreamStart(knownEnd),
         isAfterRemoval,
-        addOwnGap(start.delivery().gap()).findDeliveredEnd(LogPosition.getOffset(knownEnd)));
+        addOwnGap(start.delivery().gap()).findDeliveredEnd(LogPosition.getOffset(knownEnd)), /* isReleased= */ false);
   }
 
   private long findStreamStart(long start) {

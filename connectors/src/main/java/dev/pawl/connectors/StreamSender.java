@@ -270,7 +270,9 @@ final class StreamSender {
     RouteTarget target = opening.target();
     SourceStart stored = findOwnStart(target);
     if (stored != null) {
-      return startSending(target.getStreamId(), source, stored);
+      return stored.isReleased()
+ ? new ConfirmingOwner(target, source, progress.getDeliveryBound().requestCommit())
+ : startSending(target.getStreamId(), source, stored);
     }
     target =
         legacyBindings.mergeWith(
@@ -304,7 +306,8 @@ final class StreamSender {
         progress.createStreamStart(
             confirming.target().getStreamId(),
             getDeliveredEnd(),
-            confirming.target().isAfterRemoval() && !hasMarks));
+            confirming.target().isAfterRemoval() && !hasMarks,
+ /* wasReleased= */ findOwnStart(confirming.target()) != null));
   }
 
   /** Returns the end of this member's deliveries under the name, once every send is answered. */

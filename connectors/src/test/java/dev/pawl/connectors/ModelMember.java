@@ -187,7 +187,7 @@ final class ModelMember {
       if (!tryCommit(/* isClosing= */ false)) {
         return false;
       }
-      current.start = progress.createStreamStart(0, queue.getFirst().position, true);
+      current.start = progress.createStreamStart(0, queue.getFirst().position, true, false);
     }
     stream = current;
     marks = openedMarks;

@@ -90,6 +90,28 @@ class RestoredBrokerTest extends ConnectorTestBase {
     }
   }
 
+  @Test
+  void remedyLowersTheStartOfARecreatedStream() throws Exception {
+    Route route = createStream("namesake");
+    TopicPartition partition = createPartition("namesake");
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.createSnapshot();
+    for (int round = 2; round <= 3; round++) {
+      client.getAdmin().removeTenant("namesake");
+      createStream("namesake");
+      writeRounds(partition, "", round, round);
+      runSourceToEnd(partition, "--stream=" + route);
+    }
+    kafka.restoreSnapshot();
+    writeRounds(partition, "", 4, 5);
+
+    followRemedy(partition, route);
+
+    waitForRounds(route, 3, 4, 5);
+    assertThat(readDeadLettersOf("namesake")).isEmpty();
+  }
+
   private void copyRound(TopicPartition inputs, int round) throws IOException {
     writeRounds(inputs, "", round, round);
     waitForCommitAtEnd(inputs.topic(), inputs);

@@ -371,9 +371,15 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
     }
   }
 
-  /** Stores {@code start} unless its stream has one for that source, and returns the stored one. */
+  /** Stores {@code start} unless its stream has an unreleased one for that source, and returns the stored one. */
   @Operation(roles = SEND, effect = IDEMPOTENT)
   record SetSourceStart(SourceStart start) implements CatalogRequest<SourceStart> {}
+
+  /** See {@link SourceStart#isReleased}. */
+  @Operation(roles = ADMIN, effect = IDEMPOTENT)
+  record ReleaseSourceStart(int streamId, long sourceId) implements CatalogRequest<ReleasedStart> {}
+
+  record ReleasedStart(boolean exists) {}
 
   /** Returns a sink's registration, whose version is 0 if it has none. */
   @Operation(roles = READ, effect = NONE)

@@ -55,18 +55,35 @@ public sealed interface ConnectorBinding {
   }
 
   /**
-   * The sequence of a named source below which no record is for this stream. It never changes.
+   * The sequence of a named source below which no record is for this stream. It changes only after
+   * the source was deleted.
    *
    * @param isAfterRemoval whether the streams that took the earlier records were removed on
    *     request. Otherwise Pawl may have lost those records
    * @param deliveredOffset the Kafka offset before which those streams are known to have got every
    *     record that is no dead letter, whichever cluster the source feeds later
+   * @param isReleased whether the source was deleted, so that its next open may lower the start
    */
-  record SourceStart(int streamId, String source, long sequence, boolean isAfterRemoval, long deliveredOffset)
+  record SourceStart(int streamId, String source, long sequence, boolean isAfterRemoval, long deliveredOffset, boolean isReleased)
       implements StreamBinding {
     @Override
     public SourceStart moveToStream(int newStreamId) {
-      return new SourceStart(newStreamId, source, sequence, isAfterRemoval, deliveredOffset);
+      return new SourceStart(newStreamId, source, sequence, isAfterRemoval, deliveredOffset, isReleased);
+    }
+
+    public SourceStart release() {
+      return new SourceStart(streamId, source, sequence, isAfterRemoval, deliveredOffset, true);
+    }
+
+    /** Returns the start that replaces this released one, which is not above {@code proposed}. */
+    public SourceStart lowerTo(SourceStart proposed) {
+      return new SourceStart(
+          streamId,
+          source,
+          Math.min(sequence, proposed.sequence),
+          isAfterRemoval,
+          Math.min(deliveredOffset, proposed.deliveredOffset),
+          false);
     }
   }
 

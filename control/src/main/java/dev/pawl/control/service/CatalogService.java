@@ -46,6 +46,7 @@ import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.ReadLedger;
 import dev.pawl.protocol.CatalogRequest.RecordErasure;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
+import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
@@ -292,6 +293,7 @@ public final class CatalogService {
       case ResolveRoute resolve ->
           new ConnectorCommands(transaction, principal).resolveRoute(resolve);
       case SetSourceStart set -> new ConnectorCommands(transaction, principal).setSourceStart(set);
+      case ReleaseSourceStart release -> new ConnectorCommands(transaction, principal).releaseSourceStart(release);
       case FindSink find -> new ConnectorCommands(transaction, principal).findSink(find);
       case RegisterSink register ->
           new ConnectorCommands(transaction, principal).registerSink(register);

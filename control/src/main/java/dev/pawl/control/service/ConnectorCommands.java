@@ -6,6 +6,8 @@ import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogRequest.FindSink;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
+import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
+import dev.pawl.protocol.CatalogRequest.ReleasedStart;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.CatalogRequest.RouteTarget;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
@@ -17,6 +19,7 @@ import dev.pawl.protocol.ConnectorBinding.UsedName;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import java.util.Comparator;
 import java.util.List;
@@ -89,16 +92,32 @@ final class ConnectorCommands {
     SourceStart start = request.start();
     Checks.getStream(catalog, principal, start.streamId());
     SourceStart existing = bindings.findBinding(start);
-    if (existing != null) {
+    if (existing != null && existing.isReleased()) {
+      SourceStart lowered = existing.lowerTo(start);
+      transaction.put(new ConnectorRow(lowered));
+      return lowered;
+    } else if (existing != null) {
       return existing;
     }
     requireLength("source", start.source());
+    Sources.getNamedId(start.source()); // Refuses a name that no source can have.
     Checks.requireRoom(
         bindings.listStarts(start.streamId(), "").size(),
         MAX_STARTS_PER_STREAM,
         "Kafka partitions that send to a recreated stream");
     transaction.put(new ConnectorRow(start));
     return start;
+  }
+
+  ReleasedStart releaseSourceStart(ReleaseSourceStart request) {
+    Checks.getStream(catalog, principal, request.streamId());
+    for (SourceStart start : bindings.listStarts(request.streamId(), "")) {
+      if (Sources.getNamedId(start.source()) == request.sourceId()) {
+        transaction.put(new ConnectorRow(start.release()));
+        return new ReleasedStart(true);
+      }
+    }
+    return new ReleasedStart(false);
   }
 
   SinkName findSink(FindSink request) {

@@ -15,6 +15,7 @@ import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.FindSink;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
+import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.CatalogRequest.RouteTarget;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
@@ -24,6 +25,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import java.util.List;
 import java.util.function.Consumer;
@@ -62,15 +64,31 @@ class ConnectorCommandsTest {
   @Test
   void startIsWrittenOnceAndGoesWithItsStream() {
     int streamId = createStream("gps");
-    SourceStart first = new SourceStart(streamId, "kafka/in/gps/0", 10, true, 0);
+    SourceStart first = new SourceStart(streamId, "kafka/in/gps/0", 10, true, 0, false);
     setStart(first);
-    setStart(new SourceStart(streamId, "kafka/other/gps/0", 5, true, 0));
+    setStart(new SourceStart(streamId, "kafka/other/gps/0", 5, true, 0, false));
 
-    assertThat(setStart(new SourceStart(streamId, first.source(), 20, true, 0))).isEqualTo(first);
+    assertThat(setStart(new SourceStart(streamId, first.source(), 20, true, 0, false))).isEqualTo(first);
     assertThat(resolve("gps", true).starts()).containsExactly(first);
     removeStream("gps");
     assertThat(catalog.getConnectorBindings().getRows()).hasSize(1);
     assertThatThrownBy(() -> setStart(first)).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void releasedStartIsLoweredOnceAndNeverRaised() {
+    int streamId = createStream("gps");
+    var release = new ReleaseSourceStart(streamId, Sources.getNamedId("source"));
+    assertThat(runCommand(it -> it.releaseSourceStart(release)).exists()).isFalse();
+    setStart(new SourceStart(streamId, "source", 10, true, 10, false));
+
+    for (long proposed : new long[] {5, 20}) {
+      assertThat(runCommand(it -> it.releaseSourceStart(release)).exists()).isTrue();
+      setStart(new SourceStart(streamId, "source", proposed, false, proposed, false));
+
+      assertThat(setStart(new SourceStart(streamId, "source", 1, true, 1, false)))
+          .isEqualTo(new SourceStart(streamId, "source", 5, true, 5, false));
+    }
   }
 
   @Test
@@ -120,7 +138,7 @@ class ConnectorCommandsTest {
     principal = new Principal(99, Principal.Role.SEND);
 
     assertThat(resolve("missing", true).refusal().code()).isEqualTo(ErrorCode.PERMISSION_DENIED);
-    assertThatThrownBy(() -> setStart(new SourceStart(streamId, "source", 1, true, 0)))
+    assertThatThrownBy(() -> setStart(new SourceStart(streamId, "source", 1, true, 0, false)))
         .hasMessageContaining("does not exist");
     assertThatThrownBy(() -> findSink(streamId)).hasMessageContaining("does not exist");
     assertThat(catalog.getConnectorBindings().getRows()).isEmpty();
