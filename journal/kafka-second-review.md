@@ -35,3 +35,9 @@ The consumer hides control batches, but with `max.partition.fetch.bytes=1` its p
 
 After the remedy for reused offsets, a namesake made dead letters of 100 of 150 new records, since its start was a position of the lost log. Deleting the start with the source does not help: after a reset, the next one is the log's end.
 Setting it to 0 would give the stream its predecessor's records at any later second read. So `source delete` releases the start, and the next open lowers it to the stream's first record that no checkpoint has passed.
+
+## An old crash
+
+A killed owner's bound stays until a quiet partition passes it, and the log's end capped it only when a namesake's first record had arrived. So a tenant that was created long after a crash got dead letters for its first 20 reports.
+A lease would need a clock. Instead, while a partition is below that bound, `CreationMonitor` asks the catalog for its last stream id every 5 s, and then Kafka for the log's end, which caps the start of every stream up to that id.
+Records of those 5 s remain dead letters. The ends are not stored, so a new owner knows only the end at its own start.

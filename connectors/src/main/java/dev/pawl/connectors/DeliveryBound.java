@@ -1,6 +1,9 @@
 package dev.pawl.connectors;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The {@link LogPosition} from which on no member of the group has delivered a record of one Kafka
@@ -14,6 +17,11 @@ final class DeliveryBound {
    * during a rebalance, which can last for {@code session.timeout.ms}.
    */
   private static final Duration LEAD_TIME = Duration.ofSeconds(60);
+
+  private static final int MAX_LOG_END_COUNT = 256;
+
+  /** The first known end of the log after all streams up to an id had been created. */
+  private final NavigableMap<Integer, Long> logEndsByStreamId = new TreeMap<>();
 
   private long earlierEnd;
   private long deliveredEnd;
@@ -32,6 +40,20 @@ final class DeliveryBound {
   /** Returns the bound of the earlier owners, or {@link LogPosition#NONE} if they stored none. */
   long getEarlierEnd() {
     return earlierEnd;
+  }
+
+  /** Returns the earlier owners' bound for the name of a stream that was created, not restored. */
+  long findEarlierEnd(int streamId) {
+    Map.Entry<Integer, Long> logEnd = logEndsByStreamId.ceilingEntry(streamId);
+    return logEnd == null ? earlierEnd : Math.min(earlierEnd, logEnd.getValue());
+  }
+
+  /** From {@code logEnd} on, no record precedes a stream up to {@code lastStreamId}. */
+  void addLogEnd(int lastStreamId, long logEnd) {
+    logEndsByStreamId.putIfAbsent(lastStreamId, logEnd);
+    if (logEndsByStreamId.size() > MAX_LOG_END_COUNT) {
+      logEndsByStreamId.pollFirstEntry();
+    }
   }
 
   /** Replaces an unknown bound with the end of {@code log}. */

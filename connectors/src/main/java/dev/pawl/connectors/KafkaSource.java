@@ -72,6 +72,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private PeriodicRequest<Map<TopicPartition, ListOffsetsResultInfo>> logEnds =
       new PeriodicRequest<>(this::fetchLogEnds);
   private HistoryMonitor history;
+  private final CreationMonitor creations;
 
   /** Whether a partition has passed to another member without a commit. */
   private boolean hasLostPartition;
@@ -90,6 +91,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
     this.rereadConsumer = rereadConsumer;
     this.checkpoints = checkpoints;
     connections = new ConnectionCounter(consumer.metrics());
+    creations = new CreationMonitor(context.client(), checkpoints, buffers);
     history = new HistoryMonitor(context.client());
   }
 
@@ -169,6 +171,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
         pollRecords();
         history.pollHistoryId().ifPresent(this::checkHistory);
         logEnds.pollReply().ifPresent(this::checkLeaderEpochs);
+        creations.poll();
         forEachBuffer(this::advancePartition);
         // Each partition can exceed its share by one poll.
         if (buffers.values().stream().mapToLong(PartitionBuffer::getBufferedBytes).sum()

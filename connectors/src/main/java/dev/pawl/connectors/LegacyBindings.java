@@ -87,11 +87,11 @@ record LegacyBindings(Map<String, String> valuesByKey) {
     if (start != null) {
       SourceStart imported = new SourceStart(streamId, source, start, isAfterRemoval, LogPosition.getOffset(start), /* isReleased= */ false);
       return new RouteTarget(
-          target.stream(), null, false, false, start == 0 ? List.of() : List.of(imported));
+          target.stream(), false, false, start == 0 ? List.of() : List.of(imported));
     }
     return target.isNamesake()
         ? target
-        : new RouteTarget(target.stream(), null, true, origin == null && isAfterRemoval, List.of());
+        : new RouteTarget(target.stream(), true, origin == null && isAfterRemoval, List.of());
   }
 
   private static long findHighestPosition(String text) {

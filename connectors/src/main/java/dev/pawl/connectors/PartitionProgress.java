@@ -174,29 +174,44 @@ final class PartitionProgress {
    * @param wasReleased whether an operator has deleted the source, as after a loss of the records
    *     that earlier owners have delivered, and has chosen where to go on
    */
-  SourceStart createStreamStart(int streamId, long ownEnd, boolean isAfterRemoval, boolean wasReleased) {
+  SourceStart createStreamStart(int streamId, long ownEnd, boolean isAfterRemoval, boolean isRestored, boolean wasReleased) {
     long knownEnd = Math.max(getSettledEnd(), ownEnd);
+    long earlierEnd = isRestored ? deliveryBound.getEarlierEnd() : deliveryBound.findEarlierEnd(streamId);
     return new SourceStart(
         streamId,
         getSourceName(),
-        wasReleased ? knownEnd : findStreamStart(knownEnd),
+        wasReleased ? knownEnd : findStreamStart(knownEnd, earlierEnd),
         isAfterRemoval,
         addOwnGap(start.delivery().gap()).findDeliveredEnd(LogPosition.getOffset(knownEnd)), /* isReleased= */ false);
   }
 
-  private long findStreamStart(long start) {
-    long earlierEnd = deliveryBound.getEarlierEnd();
+  private long findStreamStart(long start, long earlierEnd) {
     if (earlierEnd <= start) {
       return start;
     }
     // The previous stream is gone, so it has no record that the log gains from now on.
     long logEnd = log.tryFetchHighWatermark().orElse(LogPosition.NONE);
-    boolean isCurrent = logEnd >= getReadPosition() && LogPosition.getEpoch(logEnd) >= leaderEpoch;
-    long end = isCurrent ? Math.min(earlierEnd, logEnd) : earlierEnd;
+    long end = isCurrentEnd(logEnd) ? Math.min(earlierEnd, logEnd) : earlierEnd;
     if (end == LogPosition.NONE) {
       throw log.createStaleLeaderError(leaderEpoch);
     }
     return Math.max(start, end);
+  }
+
+  private boolean isCurrentEnd(long logEnd) {
+    return logEnd >= getReadPosition() && LogPosition.getEpoch(logEnd) >= leaderEpoch;
+  }
+
+  /** Returns whether an earlier owner may deliver records that this member has not read. */
+  boolean isBeforeEarlierEnd() {
+    return getReadPosition() < deliveryBound.getEarlierEnd();
+  }
+
+  /** {@code logEnd} must have been fetched after the catalog gave {@code lastStreamId}. */
+  void onLogEnd(int lastStreamId, long logEnd) {
+    if (isCurrentEnd(logEnd)) {
+      deliveryBound.addLogEnd(lastStreamId, logEnd);
+    }
   }
 
   long getReadPosition() {

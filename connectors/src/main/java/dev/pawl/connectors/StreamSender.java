@@ -1,5 +1,7 @@
 package dev.pawl.connectors;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.client.NamedSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.SendCallback;
@@ -307,6 +309,7 @@ final class StreamSender {
             confirming.target().getStreamId(),
             getDeliveredEnd(),
             confirming.target().isAfterRemoval() && !hasMarks,
+ requireNonNull(confirming.target().stream()).isRestored(),
  /* wasReleased= */ findOwnStart(confirming.target()) != null));
   }
 

@@ -48,6 +48,7 @@ final class ModelMember {
     final NavigableMap<Long, Applied> appliedByPosition = new TreeMap<>();
 
     final List<Integer> appliedIds = new ArrayList<>();
+    int id;
     SourceStart start;
     long historyId;
     boolean isRemoved;
@@ -187,7 +188,7 @@ final class ModelMember {
       if (!tryCommit(/* isClosing= */ false)) {
         return false;
       }
-      current.start = progress.createStreamStart(0, queue.getFirst().position, true, false);
+      current.start = progress.createStreamStart(current.id, queue.getFirst().position, true, false, false);
     }
     stream = current;
     marks = openedMarks;

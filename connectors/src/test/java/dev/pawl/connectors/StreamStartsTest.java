@@ -30,15 +30,13 @@ class StreamStartsTest {
 
     void runStep(Random random, boolean hasPausedOwners) {
       ModelMember member = members.get(random.nextInt(members.size()));
-      switch (random.nextInt(10)) {
+      switch (random.nextInt(11)) {
         case 0, 1 -> log.append(random.nextInt(10));
         case 2, 3 -> member.read(random.nextInt(1, 20));
         case 4, 5 -> member.deliver(streams.getLast(), random.nextInt(20), deadLetterIds::add);
         case 6 -> member.tryCommit(/* isClosing= */ false);
-        case 7 -> {
-          streams.getLast().isRemoved = true;
-          streams.add(new Stream(true));
-        }
+        case 7 -> recreateStream();
+        case 9 -> observeLogEnd(member);
         case 8 -> {
           if (random.nextBoolean()) {
             log.electLeader();
@@ -58,6 +56,16 @@ class StreamStartsTest {
           members.add(new ModelMember(log, group));
         }
       }
+    }
+
+    void recreateStream() {
+      streams.getLast().isRemoved = true;
+      streams.add(new Stream(true));
+      streams.getLast().id = streams.size();
+    }
+
+    void observeLogEnd(ModelMember member) {
+      member.getProgress().onLogEnd(streams.getLast().id, LogPosition.of(log.getEpoch(), log.endOffset));
     }
 
     /** Moves the group's offset to the log's end without a delivery to this cluster. */
@@ -98,6 +106,10 @@ class StreamStartsTest {
       for (int step = 0; step < 100; step++) {
         runStep(random, hasPausedOwners);
       }
+      return deliverAll();
+    }
+
+    List<Integer> deliverAll() {
       for (int step = 0; step < 4; step++) {
         group.owner.read(Integer.MAX_VALUE);
         group.owner.tryCommit(/* isClosing= */ false);
@@ -142,6 +154,26 @@ class StreamStartsTest {
       assertThat(appliedIds).as("seed %d", seed).doesNotHaveDuplicates();
       model.deadLetterIds.addAll(appliedIds);
       assertThat(model.deadLetterIds).as("seed %d", seed).containsAll(model.listIds());
+    }
+  }
+
+  @Test
+  void streamGetsEveryRecordThatFollowsTheObservationOfItsCreation() {
+    for (int seed = 0; seed < 1000; seed++) {
+      Model model = new Model();
+      Random random = new Random(seed);
+      model.runSeed(seed, /* hasPausedOwners= */ true);
+      ModelMember owner = new ModelMember(model.log, model.group);
+      model.recreateStream();
+      model.observeLogEnd(owner);
+      int earlierCount = model.listIds().size();
+      model.log.append(random.nextInt(1, 20));
+
+      model.deliverAll();
+
+      assertThat(model.streams.getLast().appliedIds)
+          .as("seed %d", seed)
+          .containsAll(model.listIds().stream().skip(earlierCount).toList());
     }
   }
 

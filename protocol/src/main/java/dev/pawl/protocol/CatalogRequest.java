@@ -359,13 +359,20 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * @param isNamesake see {@link ConnectorBinding.Namesake}
    * @param isAfterRemoval whether the name's previous stream was removed on request, with no
    *     accepted loss or restore of its tenant since
+   * @param lastStreamId with a refusal, an id up to which every stream's predecessor takes no more
+   *     records, or 0
    */
   record RouteTarget(
       @Nullable StreamDefinition stream,
       @Nullable Failure refusal,
       boolean isNamesake,
       boolean isAfterRemoval,
-      List<SourceStart> starts) {
+      List<SourceStart> starts, int lastStreamId) {
+    public RouteTarget(
+        @Nullable StreamDefinition stream, boolean isNamesake, boolean isAfterRemoval, List<SourceStart> starts) {
+      this(stream, null, isNamesake, isAfterRemoval, starts, 0);
+    }
+
     public int getStreamId() {
       return stream == null ? 0 : stream.id();
     }

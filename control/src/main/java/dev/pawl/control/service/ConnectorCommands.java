@@ -59,7 +59,8 @@ final class ConnectorCommands {
         throw e;
       }
       boolean isRemoved = e.getCode() == ErrorCode.NOT_FOUND && addMissingName(request);
-      return new RouteTarget(null, e.toFailure(), false, isRemoved, List.of());
+      int lastStreamId = catalog.getEnforcement().isPending() ? 0 : catalog.getLastStreamId();
+      return new RouteTarget(null, e.toFailure(), false, isRemoved, List.of(), lastStreamId);
     }
     Namesake namesake = bindings.findBinding(new Namesake(stream.id(), false, 0));
     if (namesake != null && catalog.getEnforcement().isPending()) {
@@ -68,7 +69,6 @@ final class ConnectorCommands {
     }
     return new RouteTarget(
         stream,
-        null,
         namesake != null,
         namesake != null && namesake.followsRemoval() && !hasLossSince(namesake.lossIdFloor()),
         bindings.listStarts(stream.id(), request.sourcePrefix()));
