@@ -41,3 +41,10 @@ Setting it to 0 would give the stream its predecessor's records at any later sec
 A killed owner's bound stays until a quiet partition passes it, and the log's end capped it only when a namesake's first record had arrived. So a tenant that was created long after a crash got dead letters for its first 20 reports.
 A lease would need a clock. Instead, while a partition is below that bound, `CreationMonitor` asks the catalog for its last stream id every 5 s, and then Kafka for the log's end, which caps the start of every stream up to that id.
 Records of those 5 s remain dead letters. The ends are not stored, so a new owner knows only the end at its own start.
+
+## What remains
+
+- **kafka-unsampled-reuse.** If retention has dropped everything up to the checkpoint, no reader can tell. But if compaction has removed only the sampled records, a hash of every record could, so this is a known issue and no contract.
+- **kafka-uncounted-range.** Release 0.2.0 stored no counts, so a second read takes each marker or aborted record in its range for a compacted one. Classifying each gap as above costs two consumers per transaction.
+  Storing the counts after an accepted error would end the repeats, but would hide real compaction from a later restore of an older backup.
+- A second read makes dead letters of the records of a stream that was removed before cluster version 4. Release 0.2.0 did not record whether a stream was removed or lost.

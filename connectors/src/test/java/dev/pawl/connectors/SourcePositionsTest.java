@@ -1,10 +1,12 @@
 package dev.pawl.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.pawl.connectors.ModelMember.Group;
 import dev.pawl.connectors.ModelMember.Stream;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -12,11 +14,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Runs a source on a {@link ModelLog} that loses records. Until the first error, each record that
+ * Runs a source on a {@link ModelLog} that loses records. Unless errors stop it, each record that
  * Kafka kept until the source could read it is applied once, or is a dead letter. No mix both
  * reuses offsets within an epoch and removes records, since that can leave no evidence.
  */
@@ -182,6 +185,14 @@ class SourcePositionsTest {
       log.truncate(offset);
     }
 
+    void runToEnd() {
+      while (member == null
+          || LogPosition.of(group.offset) < LogPosition.of(log.getEpoch(), log.endOffset)
+          || Checkpoint.parse(group.offset).historyId() != stream.historyId) {
+        runSource();
+      }
+    }
+
     /** Returns false if the source has stopped with an error. */
     boolean run() {
       // Otherwise an earlier cleanup.policy has compacted it.
@@ -197,16 +208,56 @@ class SourcePositionsTest {
         }
         // The source compares the log when it gets its next record.
         append(1 + Math.toIntExact(Math.max(0, highestEndOffset - log.endOffset)));
-        while (member == null
-            || LogPosition.of(group.offset) < LogPosition.of(log.getEpoch(), log.endOffset)
-            || Checkpoint.parse(group.offset).historyId() != stream.historyId) {
-          runSource();
-        }
+        runToEnd();
         return true;
       } catch (PawlException _) {
         return false;
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "kafka-unsampled-reuse", message = "new records")
+  void reusedOffsetsAreReportedAlthoughCompactionHasRemovedEverySample() {
+    Model model = new Model(Mix.COMPACTED, 0);
+    model.append(100);
+    model.runToEnd();
+    model.member = null;
+    model.truncate(50);
+    model.append(60);
+    Checkpoint.parse(model.group.offset)
+        .samples()
+        .samples()
+        .forEach(sample -> model.log.recordsByOffset.remove(sample.getEndOffset() - 1));
+
+    try {
+      model.runToEnd();
+    } catch (PawlException e) {
+      assertThat(e).hasMessageContaining("without a new leader epoch");
+      return;
+    }
+
+    assertThat(model.stream.appliedIds)
+        .as("new records")
+        .containsAll(model.log.recordsByOffset.values().stream().map(ModelLog::getId).toList());
+  }
+
+  @Test
+  @ExpectedFailure(value = "kafka-uncounted-range", message = "Pawl may lack the offsets")
+  void secondReadPassesTheTransactionMarkersThatRelease020HasRead() {
+    Model model = new Model(Mix.HARMLESS, 0);
+    model.append(10);
+    model.log.appendMarker();
+    model.append(10);
+    model.group.offset =
+        LogPosition.toKafkaOffset(
+            LogPosition.of(0, model.log.endOffset), "2 " + "a".repeat(22) + " 0 false 0");
+    model.group.offset = Checkpoint.parse(model.group.offset).withRouting("--model").toKafkaOffset();
+    model.stream.historyId++;
+
+    assertThatNoException().isThrownBy(model::runToEnd);
+
+    assertThat(model.stream.appliedIds).hasSameElementsAs(model.expectedIds);
   }
 
   @ParameterizedTest
