@@ -42,6 +42,15 @@ A killed owner's bound stays until a quiet partition passes it, and the log's en
 A lease would need a clock. Instead, while a partition is below that bound, `CreationMonitor` asks the catalog for its last stream id every 5 s, and then Kafka for the log's end, which caps the start of every stream up to that id.
 Records of those 5 s remain dead letters. The ends are not stored, so a new owner knows only the end at its own start.
 
+## How the tests were seen to fail
+
+| Planted behavior | Fails |
+|---|---|
+| Any verified mark verifies all | `SourcePositionsTest`, `ROLLED_BACK` 249 |
+| Every offset without a record is a marker | `SourcePositionsTest`, `COMPACTED`. At first only at seed 4107, because the first `nextBoolean` of a small seed is always true |
+| The gap is ignored | `StreamStartsTest`, seed 0 of each bypass |
+| The observed log ends are ignored | `StreamStartsTest`, seed 2 |
+
 ## What remains
 
 - **kafka-unsampled-reuse.** If retention has dropped everything up to the checkpoint, no reader can tell. But if compaction has removed only the sampled records, a hash of every record could, so this is a known issue and no contract.

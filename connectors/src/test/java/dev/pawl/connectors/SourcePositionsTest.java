@@ -196,7 +196,7 @@ class SourcePositionsTest {
     /** Returns false if the source has stopped with an error. */
     boolean run() {
       // Otherwise an earlier cleanup.policy has compacted it.
-      log.isCompacted = mix.faults.contains(Fault.COMPACTION) && random.nextBoolean();
+      log.isCompacted = mix.faults.contains(Fault.COMPACTION) && random.nextInt(3) > 0;
       try {
         for (int step = 0; step < 60; step++) {
           switch (random.nextInt(8)) {
@@ -220,6 +220,7 @@ class SourcePositionsTest {
   @ExpectedFailure(value = "kafka-unsampled-reuse", message = "new records")
   void reusedOffsetsAreReportedAlthoughCompactionHasRemovedEverySample() {
     Model model = new Model(Mix.COMPACTED, 0);
+    model.log.isCompacted = true;
     model.append(100);
     model.runToEnd();
     model.member = null;

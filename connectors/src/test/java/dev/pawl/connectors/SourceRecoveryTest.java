@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.Map;
@@ -142,6 +143,7 @@ class SourceRecoveryTest extends ConnectorTestBase {
       producer.commitTransaction();
     }
     PartitionLog log = new PartitionLog(kafka.getClients(), partition);
+    Files.createFile(getLogFile()); // No connector runs.
     waitUntil("the marker is written", () -> kafka.fetchEndOffset(partition) == 6);
     compactFirstRecord(partition);
 
