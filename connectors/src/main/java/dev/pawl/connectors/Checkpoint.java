@@ -162,7 +162,8 @@ record Checkpoint(
                     URLDecoder.decode(fields[5], UTF_8),
                     Long.parseLong(fields[6]),
                     Long.parseLong(fields[7]),
-                    Long.parseLong(fields[8]), DeliveryGap.parse(fields[11])))
+                    Long.parseLong(fields[8]),
+                    DeliveryGap.parse(fields[11])))
             .withSamples(Integer.parseInt(fields[9]), RecordSamples.parse(fields[10]));
   }
 
@@ -179,7 +180,8 @@ record Checkpoint(
                 delivery.bound(),
                 delivery.verifiedEnd(),
                 leaderEpoch,
-                samples.encode(), delivery.gap().encode());
+                samples.encode(),
+                delivery.gap().encode());
     return LogPosition.toKafkaOffset(
         position, epochEnds.stream().map(end -> " " + end).collect(joining("", prefix, "")));
   }
@@ -227,19 +229,21 @@ record Checkpoint(
   }
 
   Checkpoint withBound(long bound) {
-    return withDelivery(
-        delivery.withBound(bound));
+    return withDelivery(delivery.withBound(bound));
   }
 
   Checkpoint withVerifiedEnd(long verifiedEnd) {
-    return withDelivery(
-        delivery.withVerifiedEnd(verifiedEnd));
+    return withDelivery(delivery.withVerifiedEnd(verifiedEnd));
   }
 
   Checkpoint withGap(DeliveryGap gap) {
     return withDelivery(
         new Delivery(
-            delivery.routing(), delivery.settledEnd(), delivery.bound(), delivery.verifiedEnd(), gap));
+            delivery.routing(),
+            delivery.settledEnd(),
+            delivery.bound(),
+            delivery.verifiedEnd(),
+            gap));
   }
 
   /** Returns the checkpoint for a source that feeds the cluster with {@code clusterId}. */
@@ -260,8 +264,7 @@ record Checkpoint(
                   + " option, or use another --name, which reads the topic from its start")
               .formatted(delivery.routing(), routing));
     }
-    return withDelivery(
-        delivery.withRouting(routing));
+    return withDelivery(delivery.withRouting(routing));
   }
 
   Checkpoint withSamples(int newLeaderEpoch, RecordSamples newSamples) {
@@ -291,8 +294,9 @@ record Checkpoint(
   Checkpoint resetTo(long offset, PartitionLog log, boolean isFirstStart) {
     long newPosition = log.fetchPosition(offset);
     long newFirstOffset = offset > getOffset() ? offset : Math.min(firstOffset, offset);
-    Checkpoint reset = moveTo(newPosition, newFirstOffset, isFirstStart && offset > 0, epochEnds)
-.withGap(delivery.gap().withRange(getSettledOffset(), offset));
+    Checkpoint reset =
+        moveTo(newPosition, newFirstOffset, isFirstStart && offset > 0, epochEnds)
+            .withGap(delivery.gap().withRange(getSettledOffset(), offset));
     OptionalInt validCount = samples.countValidSamples(log);
     return (validCount.isEmpty() ? reset.withUnsettledRest() : reset)
         .withSamples(LogPosition.NO_EPOCH, samples.keepFirst(validCount.orElse(0), newPosition));

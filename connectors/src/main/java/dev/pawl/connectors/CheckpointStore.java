@@ -69,7 +69,7 @@ final class CheckpointStore implements AutoCloseable {
       Admin admin,
       Consumer<byte[], byte[]> member,
       KafkaSource.Options options,
- long pawlClusterId) {
+      long pawlClusterId) {
     this.pawlClusterId = pawlClusterId;
     this.kafka = kafka;
     this.admin = admin;
@@ -117,7 +117,9 @@ final class CheckpointStore implements AutoCloseable {
               .startsWith(BOUND_COPY_PREFIX)) {
         checkpoint = checkpoint.withBound(legacy.findDeliveryBound());
       }
-      result.put(partition, new Stored(checkpoint.withRouting(routing).withCluster(pawlClusterId), legacy));
+      result.put(
+          partition,
+          new Stored(checkpoint.withRouting(routing).withCluster(pawlClusterId), legacy));
     }
     return result;
   }

@@ -20,7 +20,9 @@ final class CreationMonitor {
   private final PeriodicRequest<LogEnds> request;
 
   CreationMonitor(
-      PawlClient client, CheckpointStore checkpoints, Map<TopicPartition, PartitionBuffer> buffers) {
+      PawlClient client,
+      CheckpointStore checkpoints,
+      Map<TopicPartition, PartitionBuffer> buffers) {
     this.buffers = buffers;
     request =
         new PeriodicRequest<>(
@@ -48,7 +50,9 @@ final class CreationMonitor {
           ListOffsetsResultInfo end = reply.ends().get(partition);
           if (end != null) {
             int epoch = end.leaderEpoch().orElse(LogPosition.NO_EPOCH);
-            buffer.getProgress().onLogEnd(reply.lastStreamId(), LogPosition.of(epoch, end.offset()));
+            buffer
+                .getProgress()
+                .onLogEnd(reply.lastStreamId(), LogPosition.of(epoch, end.offset()));
           }
         });
   }

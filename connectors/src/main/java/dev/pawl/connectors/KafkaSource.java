@@ -105,7 +105,8 @@ final class KafkaSource implements ConsumerRebalanceListener {
         DeadLetterWriter deadLetters = new DeadLetterWriter(kafka, options.deadLetterTopic());
         RereadConsumer rereadConsumer = new RereadConsumer(kafka);
         Consumer<byte[], byte[]> consumer = kafka.createGroupMember(options.name());
-        CheckpointStore checkpoints = new CheckpointStore(kafka, admin, consumer, options, client.getClusterId())) {
+        CheckpointStore checkpoints =
+            new CheckpointStore(kafka, admin, consumer, options, client.getClusterId())) {
       KafkaCluster.fetchTopicId(admin, options.deadLetterTopic());
       SourceContext context =
           new SourceContext(

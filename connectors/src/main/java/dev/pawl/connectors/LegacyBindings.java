@@ -85,7 +85,14 @@ record LegacyBindings(Map<String, String> valuesByKey) {
     }
     boolean isAfterRemoval = previous == null || original.followsClosely(previous);
     if (start != null) {
-      SourceStart imported = new SourceStart(streamId, source, start, isAfterRemoval, LogPosition.getOffset(start), /* isReleased= */ false);
+      SourceStart imported =
+          new SourceStart(
+              streamId,
+              source,
+              start,
+              isAfterRemoval,
+              LogPosition.getOffset(start),
+              /* isReleased= */ false);
       return new RouteTarget(
           target.stream(), false, false, start == 0 ? List.of() : List.of(imported));
     }

@@ -174,15 +174,18 @@ final class PartitionProgress {
    * @param wasReleased whether an operator has deleted the source, as after a loss of the records
    *     that earlier owners have delivered, and has chosen where to go on
    */
-  SourceStart createStreamStart(int streamId, long ownEnd, boolean isAfterRemoval, boolean isRestored, boolean wasReleased) {
+  SourceStart createStreamStart(
+      int streamId, long ownEnd, boolean isAfterRemoval, boolean isRestored, boolean wasReleased) {
     long knownEnd = Math.max(getSettledEnd(), ownEnd);
-    long earlierEnd = isRestored ? deliveryBound.getEarlierEnd() : deliveryBound.findEarlierEnd(streamId);
+    long earlierEnd =
+        isRestored ? deliveryBound.getEarlierEnd() : deliveryBound.findEarlierEnd(streamId);
     return new SourceStart(
         streamId,
         getSourceName(),
         wasReleased ? knownEnd : findStreamStart(knownEnd, earlierEnd),
         isAfterRemoval,
-        addOwnGap(start.delivery().gap()).findDeliveredEnd(LogPosition.getOffset(knownEnd)), /* isReleased= */ false);
+        addOwnGap(start.delivery().gap()).findDeliveredEnd(LogPosition.getOffset(knownEnd)),
+        /* isReleased= */ false);
   }
 
   private long findStreamStart(long start, long earlierEnd) {

@@ -93,7 +93,8 @@ final class RecordFilter {
       return new Skip();
     } else if (start == null || pending.position >= start.sequence()) {
       return new Send();
-    } else if (start.isAfterRemoval() && progress.wasDelivered(pending.position, start.deliveredOffset())) {
+    } else if (start.isAfterRemoval()
+        && progress.wasDelivered(pending.position, start.deliveredOffset())) {
       return progress.isInLogOf(pending.position, settledEnd)
           ? new Skip()
           : rejectAfterTruncation(settledEnd);

@@ -273,8 +273,8 @@ final class StreamSender {
     SourceStart stored = findOwnStart(target);
     if (stored != null) {
       return stored.isReleased()
- ? new ConfirmingOwner(target, source, progress.getDeliveryBound().requestCommit())
- : startSending(target.getStreamId(), source, stored);
+          ? new ConfirmingOwner(target, source, progress.getDeliveryBound().requestCommit())
+          : startSending(target.getStreamId(), source, stored);
     }
     target =
         legacyBindings.mergeWith(
@@ -309,8 +309,8 @@ final class StreamSender {
             confirming.target().getStreamId(),
             getDeliveredEnd(),
             confirming.target().isAfterRemoval() && !hasMarks,
- requireNonNull(confirming.target().stream()).isRestored(),
- /* wasReleased= */ findOwnStart(confirming.target()) != null));
+            requireNonNull(confirming.target().stream()).isRestored(),
+            /* wasReleased= */ findOwnStart(confirming.target()) != null));
   }
 
   /** Returns the end of this member's deliveries under the name, once every send is answered. */

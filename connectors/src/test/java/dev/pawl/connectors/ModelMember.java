@@ -188,7 +188,8 @@ final class ModelMember {
       if (!tryCommit(/* isClosing= */ false)) {
         return false;
       }
-      current.start = progress.createStreamStart(current.id, queue.getFirst().position, true, false, false);
+      current.start =
+          progress.createStreamStart(current.id, queue.getFirst().position, true, false, false);
     }
     stream = current;
     marks = openedMarks;

@@ -253,7 +253,8 @@ class SourcePositionsTest {
     model.group.offset =
         LogPosition.toKafkaOffset(
             LogPosition.of(0, model.log.endOffset), "2 " + "a".repeat(22) + " 0 false 0");
-    model.group.offset = Checkpoint.parse(model.group.offset).withRouting("--model").toKafkaOffset();
+    model.group.offset =
+        Checkpoint.parse(model.group.offset).withRouting("--model").toKafkaOffset();
     model.stream.historyId++;
 
     assertThatNoException().isThrownBy(model::runToEnd);

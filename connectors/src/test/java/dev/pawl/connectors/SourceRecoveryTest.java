@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.nio.file.Files;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -129,7 +129,9 @@ class SourceRecoveryTest extends ConnectorTestBase {
   void offsetThatAnEarlierPolicyHasCompactedIsNoTransactionMarker() throws Exception {
     TopicPartition partition = createPartition("markers");
     try (var producer =
-        kafka.getClients().createProducer(Map.of("transactional.id", "markers", "linger.ms", 9000))) {
+        kafka
+            .getClients()
+            .createProducer(Map.of("transactional.id", "markers", "linger.ms", 9000))) {
       producer.initTransactions();
       producer.beginTransaction();
       // Compaction removes a whole batch at offset 0, and the end of a batch at offset 2.

@@ -65,7 +65,9 @@ class StreamStartsTest {
     }
 
     void observeLogEnd(ModelMember member) {
-      member.getProgress().onLogEnd(streams.getLast().id, LogPosition.of(log.getEpoch(), log.endOffset));
+      member
+          .getProgress()
+          .onLogEnd(streams.getLast().id, LogPosition.of(log.getEpoch(), log.endOffset));
     }
 
     /** Moves the group's offset to the log's end without a delivery to this cluster. */

@@ -367,9 +367,13 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       @Nullable Failure refusal,
       boolean isNamesake,
       boolean isAfterRemoval,
-      List<SourceStart> starts, int lastStreamId) {
+      List<SourceStart> starts,
+      int lastStreamId) {
     public RouteTarget(
-        @Nullable StreamDefinition stream, boolean isNamesake, boolean isAfterRemoval, List<SourceStart> starts) {
+        @Nullable StreamDefinition stream,
+        boolean isNamesake,
+        boolean isAfterRemoval,
+        List<SourceStart> starts) {
       this(stream, null, isNamesake, isAfterRemoval, starts, 0);
     }
 
@@ -378,7 +382,10 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
     }
   }
 
-  /** Stores {@code start} unless its stream has an unreleased one for that source, and returns the stored one. */
+  /**
+   * Stores {@code start} unless its stream has an unreleased one for that source, and returns the
+   * stored one.
+   */
   @Operation(roles = SEND, effect = IDEMPOTENT)
   record SetSourceStart(SourceStart start) implements CatalogRequest<SourceStart> {}
 

@@ -64,11 +64,18 @@ public sealed interface ConnectorBinding {
    *     record that is no dead letter, whichever cluster the source feeds later
    * @param isReleased whether the source was deleted, so that its next open may lower the start
    */
-  record SourceStart(int streamId, String source, long sequence, boolean isAfterRemoval, long deliveredOffset, boolean isReleased)
+  record SourceStart(
+      int streamId,
+      String source,
+      long sequence,
+      boolean isAfterRemoval,
+      long deliveredOffset,
+      boolean isReleased)
       implements StreamBinding {
     @Override
     public SourceStart moveToStream(int newStreamId) {
-      return new SourceStart(newStreamId, source, sequence, isAfterRemoval, deliveredOffset, isReleased);
+      return new SourceStart(
+          newStreamId, source, sequence, isAfterRemoval, deliveredOffset, isReleased);
     }
 
     public SourceStart release() {

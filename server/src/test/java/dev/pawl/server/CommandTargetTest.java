@@ -264,7 +264,8 @@ class CommandTargetTest {
               List<CatalogRequest<?>> requests =
                   List.of(
                       new CatalogRequest.ResolveRoute(tenant.name, STREAM, SOURCE, true),
-                      new CatalogRequest.SetSourceStart(new SourceStart(streamId, SOURCE, 1, true, 0, false)),
+                      new CatalogRequest.SetSourceStart(
+                          new SourceStart(streamId, SOURCE, 1, true, 0, false)),
                       new CatalogRequest.RegisterSink(
                           new SinkName(streamId, SUBSCRIPTION, "sink", 0)));
               return client ->

@@ -293,7 +293,8 @@ public final class CatalogService {
       case ResolveRoute resolve ->
           new ConnectorCommands(transaction, principal).resolveRoute(resolve);
       case SetSourceStart set -> new ConnectorCommands(transaction, principal).setSourceStart(set);
-      case ReleaseSourceStart release -> new ConnectorCommands(transaction, principal).releaseSourceStart(release);
+      case ReleaseSourceStart release ->
+          new ConnectorCommands(transaction, principal).releaseSourceStart(release);
       case FindSink find -> new ConnectorCommands(transaction, principal).findSink(find);
       case RegisterSink register ->
           new ConnectorCommands(transaction, principal).registerSink(register);

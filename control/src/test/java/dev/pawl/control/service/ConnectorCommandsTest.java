@@ -68,7 +68,8 @@ class ConnectorCommandsTest {
     setStart(first);
     setStart(new SourceStart(streamId, "kafka/other/gps/0", 5, true, 0, false));
 
-    assertThat(setStart(new SourceStart(streamId, first.source(), 20, true, 0, false))).isEqualTo(first);
+    assertThat(setStart(new SourceStart(streamId, first.source(), 20, true, 0, false)))
+        .isEqualTo(first);
     assertThat(resolve("gps", true).starts()).containsExactly(first);
     removeStream("gps");
     assertThat(catalog.getConnectorBindings().getRows()).hasSize(1);
