@@ -61,3 +61,9 @@ The four expected failures of `vehicle_distance` pass unchanged. The three of th
 
 `parse_time` stopped at the first character that it did not know, so `01:00:00 PM` and `02:00:00 +0100` were read as UTC, and no field had a range. It now reads up to the closing quote, or rejects the row.
 `timestampIsUnderstoodWholeOrRejected` compares 5,000 mutated times with `java.time`. The old binary failed it with `20:30:460Z`.
+
+## Comparing the scripts with the binaries
+
+The rewrite left one shuffled trip per detector, with the timers compared only at its end. On a loaded machine, a shuffled trip of about 450 reports costs 2 to 10 s of CPU, and an ordered one 0.5 to 0.9 s, so
+four shuffled trips per detector took 75 s. Each detector now gets one shuffled and two ordered trips: 4,000 reports in all, in 17 s. Outputs and timers are compared after each report and each fired timer.
+A script without its `cancelTimer` fails at seed 0.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +85,12 @@ class DetectorExamplesTest {
     return trip.reports;
   }
 
+  private static List<byte[]> createShuffledTrip(Detector detector, SplittableRandom random) {
+    // Up to 16 reports with one time may lie on both sides of a block's end.
+    return Examples.shuffleWithinWindow(
+        createRandomTrip(detector, random), WINDOW_SIZE - 16, random);
+  }
+
   private static long getTime(byte[] report) {
     return Integer.toUnsignedLong(GuestMath.getInt(report, TIME_OFFSET));
   }
@@ -99,11 +106,7 @@ class DetectorExamplesTest {
     SandboxInstance binary = run(detector, false, List.of());
     Set<String> names = new TreeSet<>();
     for (int seed = 0; seed < 100 * Integer.getInteger("pawl.differential.scale", 1); seed++) {
-      var random = new SplittableRandom(seed);
-      // Up to 16 reports with one time may lie on both sides of a block's end.
-      List<byte[]> reports =
-          Examples.shuffleWithinWindow(
-              createRandomTrip(detector, random), WINDOW_SIZE - 16, random);
+      List<byte[]> reports = createShuffledTrip(detector, new SplittableRandom(seed));
       binary.reset(Bytes.EMPTY);
       reports.forEach(binary::send);
       List<String> outputs = binary.getTextOutputs();
@@ -111,13 +114,41 @@ class DetectorExamplesTest {
           .as("seed %d", seed)
           .containsExactlyInAnyOrderElementsOf(ReferenceDetectors.findAlerts(detector, reports));
       outputs.forEach(output -> names.add(getAlertName(output)));
-      if (seed % 100 == 1) {
-        SandboxInstance script = run(detector, true, reports);
-        assertThat(script.getTextOutputs()).as("script, seed %d", seed).isEqualTo(outputs);
-        assertThat(script.getTimers()).isEqualTo(binary.getTimers());
-      }
     }
     assertThat(names).contains(expectedNames.split(" ", -1)).contains("retracted", "rejected");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void scriptHasTheOutputsAndTimersOfTheBinaryAfterEachStep(Detector detector) throws Exception {
+    SandboxInstance binary = run(detector, false, List.of());
+    SandboxInstance script = run(detector, true, List.of());
+    for (int seed = 0; seed < 3 * Integer.getInteger("pawl.differential.scale", 1); seed++) {
+      var random = new SplittableRandom(seed);
+      binary.reset(Bytes.EMPTY);
+      script.reset(Bytes.EMPTY);
+      // A script takes several times as long for a late report, so most trips are in order.
+      List<byte[]> reports =
+          seed % 3 == 1 ? createShuffledTrip(detector, random) : createRandomTrip(detector, random);
+      for (byte[] report : reports) {
+        report[SILENCE_TIMEOUT_OFFSET] = (byte) random.nextInt(4);
+        report[SILENCE_TIMEOUT_OFFSET + 1] = 0;
+        compareStep(binary, script, seed, instance -> instance.send(report));
+        if (!binary.getTimers().isEmpty() && random.nextInt(50) == 0) {
+          compareStep(binary, script, seed, instance -> instance.fireTimer(1));
+        }
+      }
+    }
+  }
+
+  private static void compareStep(
+      SandboxInstance binary, SandboxInstance script, int seed, Consumer<SandboxInstance> step) {
+    for (SandboxInstance instance : List.of(binary, script)) {
+      instance.outputs.clear();
+      step.accept(instance);
+    }
+    assertThat(script.getTextOutputs()).as("seed %d", seed).isEqualTo(binary.getTextOutputs());
+    assertThat(script.getTimers()).as("seed %d", seed).isEqualTo(binary.getTimers());
   }
 
   @ParameterizedTest
