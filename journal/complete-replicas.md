@@ -44,7 +44,7 @@ Two rules cover the copies that really are incomplete, and those below version 4
 And an accepted loss ends the wait for that member, until its next frame. So a removal waits for the operator only if the dead node may hold the only copy of some history.
 Damage is counted per node, so it clears the flag of each replica there that has a gap. If both survivors have damage, the removal needs that acceptance too.
 
-All four cases of `DeadHistorySourceTest` failed before the change. The hard state's version 3, which no release has written, gains two bytes.
+All four cases of `DeadHistorySourceTest` failed before the change. Without either clearing of the flag, one case of `StoredHistoryCompletionTest` fails. On real processes, the tester's script, reports/42 and known/07 hold. The hard state's version 3, which no release has written, gains two bytes.
 
 ## Suspected bugs
 
