@@ -19,4 +19,4 @@ The first guess was the throttle. Counters in the leader showed otherwise: it wa
 | MiB sent in 3 s, beside an intake of 203, in one run each | 146 to 420 | 276 to 359 |
 | Highest tried intake, in commands per turn, at which `CatchUpTest`'s follower catches up | 160; it fails at 200 | 320; it fails at 400 |
 
-That test now also runs at 280. With the change, the script held in each of three runs, but later than on 0.2.0, which sends a recovered follower no inputs. The limit that remains is one direct read per entry on one thread. Concurrent reads would need the index at which each chunk ends, which only its read finds.
+That test now also runs at 280. With the change, the script held in each of three runs. Two of them alternated with 0.2.0, and took 71 and 77 s against its 58 and 76 s, so the margin on such a machine is small. The limit that remains is one direct read per entry on one thread. Concurrent reads would need the index at which each chunk ends, which only its read finds.
