@@ -179,7 +179,7 @@ class RestoreLedgerTest {
   private static ErasedKey createEntry(int key, long version, long timeMillis) {
     KeyDigest digest = KeyDigest.compute(ORIGINAL.partitioner(), STREAM_ID, encodeKey(key));
     return new ErasedKey(
-        TENANT_HASH, digest, version, timeMillis, 0, new Ledger.StreamDigest(0, 0));
+        TENANT_HASH, digest, version, timeMillis, 0, new Ledger.StreamDigest(0, 0), 0);
   }
 
   private static byte[] encodeKey(int key) {

@@ -91,6 +91,15 @@ public final class Engine implements StateMachine.Factory {
   }
 
   /**
+   * Returns a number that is higher for each change that the partition has decided later, or 0 if
+   * this replica does not remember the change with {@code nonce}.
+   */
+  public long getChangeOrder(int partitionId, long nonce) {
+    Partition partition = partitionsById.get(partitionId);
+    return partition == null ? 0 : partition.getChangeOrder(nonce);
+  }
+
+  /**
    * Handles a SEND frame, or a CALL of a {@link PartitionRequest}, and answers it in any case. From
    * a {@link ForwardSession}, it handles {@link ForwardFrames}.
    */

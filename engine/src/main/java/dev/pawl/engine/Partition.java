@@ -80,6 +80,12 @@ final class Partition implements StateMachine {
     return replica.isHandingOver();
   }
 
+  /** See {@link Engine#getChangeOrder}. An accepted loss may lower the count of decided changes. */
+  long getChangeOrder(long nonce) {
+    long number = state.getChangeResults().getDecisionNumber(nonce);
+    return number == 0 ? 0 : (replica.getHistoryEpoch() << Integer.SIZE) + number;
+  }
+
   BackupCut getBackupCut() {
     return backupCut;
   }

@@ -450,9 +450,14 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record ExportCatalog() implements CatalogRequest<CatalogBackup> {}
 
-  /** Adds to the {@link Ledger} an erasure that its partition has committed. Nodes send it. */
+  /**
+   * Adds to the {@link Ledger} an erasure that its partition has committed. Nodes send it.
+   *
+   * @param order is higher for each later change of that partition; 0 if it is unknown
+   */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record RecordErasure(int streamId, byte[] key, long nonce) implements CatalogRequest<Done> {}
+  record RecordErasure(int streamId, byte[] key, long nonce, long order)
+      implements CatalogRequest<Done> {}
 
   /** {@code pageToken} is empty for the first page. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)

@@ -40,6 +40,7 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
    *
    * @param tenantHash from {@link ConnectorBinding#hashName}
    * @param nonce of the erasure's {@link ChangeId}
+   * @param order see {@link CatalogRequest.RecordErasure}
    */
   public record ErasedKey(
       long tenantHash,
@@ -47,7 +48,8 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
       long catalogVersion,
       long timeMillis,
       long nonce,
-      StreamDigest stream)
+      StreamDigest stream,
+      long order)
       implements Entry {
     @Override
     public String getKey() {

@@ -54,11 +54,14 @@ final class LedgerCommands {
             transaction.getVersion(),
             nowMillis,
             request.nonce(),
-            Ledger.StreamDigest.compute(catalog.getPartitioner(), stream));
-    // A late repeat must not erase what later backups have of the key's later messages.
+            Ledger.StreamDigest.compute(catalog.getPartitioner(), stream),
+            request.order());
+    // A late repeat, of this erasure or of an earlier one, must not erase what later backups have
+    // of the key's later messages.
     boolean isRepeat =
         catalog.findLedgerEntry(erased.getKey()) instanceof ErasedKey earlier
-            && earlier.nonce() == request.nonce();
+            && (earlier.nonce() == request.nonce()
+                || (request.order() > 0 && request.order() < earlier.order()));
     if (!isRepeat && catalog.isEnabled(ClusterFeature.RESTORE_LEDGER)) {
       transaction.put(new LedgerRow(erased));
       while (transaction.getCatalog().getLedgerRows().size() > MAX_ROW_COUNT) {

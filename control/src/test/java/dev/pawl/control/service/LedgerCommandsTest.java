@@ -84,7 +84,7 @@ class LedgerCommandsTest {
   }
 
   private void recordErasure(int streamId, String key, long nonce) {
-    var request = new RecordErasure(streamId, key.getBytes(UTF_8), nonce);
+    var request = new RecordErasure(streamId, key.getBytes(UTF_8), nonce, /* order= */ 0);
     commit(it -> new LedgerCommands(it).recordErasure(request, 0));
   }
 

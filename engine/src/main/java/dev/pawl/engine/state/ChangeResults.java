@@ -41,6 +41,20 @@ public final class ChangeResults implements RowKind {
     return resultsByNonce.get(changeId.nonce());
   }
 
+  /**
+   * Returns how many changes were decided up to and including this one, or 0 if it is forgotten.
+   */
+  public long getDecisionNumber(long nonce) {
+    long number = decidedCount;
+    for (long decidedNonce : resultsByNonce.sequencedKeySet().reversed()) {
+      if (decidedNonce == nonce) {
+        return number;
+      }
+      number--;
+    }
+    return 0;
+  }
+
   /** Returns whether a change without a result may have been decided nevertheless. */
   public boolean mayHaveForgotten(ChangeId changeId) {
     return changeId.position() < decidedCount - resultsByNonce.size();

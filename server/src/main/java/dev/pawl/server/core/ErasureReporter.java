@@ -3,6 +3,7 @@ package dev.pawl.server.core;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.rpc.Responder;
+import dev.pawl.engine.Engine;
 import dev.pawl.protocol.CatalogRequest.RecordErasure;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
@@ -29,15 +30,20 @@ final class ErasureReporter {
   /** Exceeds every frame of a valid {@link EraseKey}, so larger ones are not decoded twice. */
   private static final int MAX_FRAME_BYTES = Limits.MAX_KEY_BYTES + 256;
 
+  private final Engine engine;
   private final Executor controlExecutor;
   private final Supplier<CatalogCopy> catalogCopy;
 
-  ErasureReporter(Executor controlExecutor, Supplier<CatalogCopy> catalogCopy) {
+  ErasureReporter(Engine engine, Executor controlExecutor, Supplier<CatalogCopy> catalogCopy) {
+    this.engine = engine;
     this.controlExecutor = controlExecutor;
     this.catalogCopy = catalogCopy;
   }
 
-  /** Returns the session through which a partition must answer {@code frame}. Thread-safe. */
+  /**
+   * Returns the session through which a partition must answer {@code frame}. Only the loop of
+   * {@code engine} calls either.
+   */
   ClientSession interceptErasure(ClientSession session, byte[] frame) {
     if (Frames.getType(frame) != Frames.CHANGE || frame.length > MAX_FRAME_BYTES) {
       return session;
@@ -45,8 +51,7 @@ final class ErasureReporter {
     try {
       return Frames.decodeRequest(frame, session.getPrincipal())
               instanceof Frames.Call(EraseKey request, ChangeId changeId)
-          ? new ErasingSession(
-              session, new RecordErasure(request.streamId(), request.encodeKey(), changeId.nonce()))
+          ? new ErasingSession(session, request.streamId(), request.encodeKey(), changeId.nonce())
           : session;
     } catch (PawlException | MalformedDataException _) {
       // The partition refuses it.
@@ -79,11 +84,15 @@ final class ErasureReporter {
 
   private final class ErasingSession implements ClientSession {
     private final ClientSession delegate;
-    private final RecordErasure request;
+    private final int streamId;
+    private final byte[] key;
+    private final long nonce;
 
-    ErasingSession(ClientSession delegate, RecordErasure request) {
+    ErasingSession(ClientSession delegate, int streamId, byte[] key, long nonce) {
       this.delegate = delegate;
-      this.request = request;
+      this.streamId = streamId;
+      this.key = key;
+      this.nonce = nonce;
     }
 
     @Override
@@ -99,6 +108,8 @@ final class ErasureReporter {
     @Override
     public void send(byte[] frame) {
       if (Frames.getType(frame) == Frames.REPLY) {
+        long order = engine.getChangeOrder(Frames.getGroupId(frame), nonce);
+        RecordErasure request = new RecordErasure(streamId, key, nonce, order);
         controlExecutor.execute(() -> reportErasure(Responder.of(delegate, frame), request));
       } else {
         delegate.send(frame);

@@ -79,7 +79,6 @@ public final class Node {
         new IntakeTick(settings.tick(), settings.spec().id(), clock.getMonotonicNanos());
     StageLatencies stageLatencies = new StageLatencies();
     controlExecutor = loops.getFirst().executor();
-    ErasureReporter erasures = new ErasureReporter(controlExecutor, this::getCatalogCopy);
     List<PartitionLoop> hostingLoops = new ArrayList<>();
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {
       LoopResources resources = loops.get(loopIndex);
@@ -99,7 +98,7 @@ public final class Node {
               engine,
               forwarding,
               new IntakeQueue(clock, tick, resources.executor()),
-              erasures,
+              new ErasureReporter(engine, controlExecutor, this::getCatalogCopy),
               stageLatencies,
               eventLog));
     }

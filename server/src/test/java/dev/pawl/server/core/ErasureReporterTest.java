@@ -1,0 +1,95 @@
+package dev.pawl.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.ReadLedger;
+import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Ledger.ErasedKey;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
+import dev.pawl.protocol.PartitionRequest.EraseKey;
+import dev.pawl.protocol.Principal;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restore erases a key whose entry in the ledger is newer than the backup. */
+class ErasureReporterTest {
+  private static final int PARTITION = 1;
+
+  private final TestCluster cluster = TestCluster.createHealthy(6, 1);
+  private EraseKey request;
+
+  @BeforeEach
+  void createStream() {
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.callCatalog(cluster.createDeploy("s", false));
+    request = new EraseKey(cluster.callCatalog(new DescribeStream("acme", "s")).id(), "bus");
+    cluster.events.runFor(3_000);
+  }
+
+  @Test
+  void lateRepeatOfAnEarlierErasureLeavesTheEntry() {
+    ChangeId first = beginChange();
+    eraseKey(first);
+    eraseKey(beginChange());
+    ErasedKey expected = readEntry();
+
+    eraseKey(first);
+
+    assertThat(readEntry()).isEqualTo(expected);
+  }
+
+  @Test
+  void erasureThatBeganEarlierAndAppliesLaterRenewsTheEntry() {
+    ChangeId delayed = beginChange();
+    eraseKey(beginChange());
+    eraseKey(beginChange());
+
+    eraseKey(delayed);
+
+    assertThat(readEntry().nonce()).isEqualTo(delayed.nonce());
+  }
+
+  @Test
+  void erasureRenewsTheEntryAfterThePartitionHasLostEarlierOnes() {
+    eraseKey(beginChange());
+    eraseKey(beginChange());
+    ErasedKey earlier = readEntry();
+    List<Integer> lostIds =
+        cluster.callNode(1, new GetRouting()).replicaIdsByGroup().get(PARTITION);
+    lostIds.forEach(cluster::wipe);
+    lostIds.forEach(cluster::start);
+    cluster.events.runFor(15_000);
+    cluster.callNode(1, new ProceedWithout(lostIds, true));
+    cluster.waitUntilHealthy();
+    assertThat(readEntry()).isEqualTo(earlier);
+    ChangeId later = beginChange();
+
+    eraseKey(later);
+
+    assertThat(readEntry().nonce()).isEqualTo(later.nonce());
+  }
+
+  private ChangeId beginChange() {
+    return cluster.callPartition(getLeaderId(), PARTITION, new BeginPartitionChange());
+  }
+
+  private void eraseKey(ChangeId changeId) {
+    byte[] frame = Frames.encodeChange(1, PARTITION, request, changeId);
+    byte[] answer = cluster.await(cluster.submitFrame(getLeaderId(), Principal.OPERATOR, frame));
+    assertThat(Frames.getType(answer)).isEqualTo(Frames.REPLY);
+  }
+
+  private ErasedKey readEntry() {
+    return (ErasedKey) cluster.callCatalog(new ReadLedger("")).part().entries().getFirst();
+  }
+
+  private int getLeaderId() {
+    return cluster.waitUntilHealthy().leaderIdsByGroup().get(PARTITION);
+  }
+}
