@@ -55,7 +55,7 @@ final class FetchService {
     isExporting = true;
     LogPosition successor = request.successor();
     // The read sees the history as of now, so a copy that ends during it does not count.
-    HistoryCoverage coverage = ownCopy.getCoverage(successor.index());
+    HistoryCoverage coverage = ownCopy.getCoverage(request);
     Consumer<@Nullable HistoryChunk> respond =
         chunk -> {
           isExporting = false;
@@ -68,7 +68,7 @@ final class FetchService {
                       Objects.requireNonNullElse(chunk, HistoryChunk.EMPTY),
                       HistoryCoverage.UNKNOWN));
         };
-    HistoryGap gap = new HistoryGap(successor.index(), successor.term());
+    HistoryGap gap = new HistoryGap(successor.index(), successor.term(), request.lastTerm());
     group.log.getWal().exportHistory(gap, group.host.chunkBytes, getProposalMillis, respond);
   }
 

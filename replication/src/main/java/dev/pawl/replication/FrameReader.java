@@ -142,7 +142,9 @@ final class FrameReader {
       case FrameWriter.FETCH_REQUEST -> readFetchRequest();
       case FrameWriter.FETCH_RESPONSE ->
           new FetchResponse(readFetchRequest(), readList(this::readPayload));
-      case FrameWriter.HISTORY_REQUEST -> new Message.HistoryRequest(readPosition());
+      case FrameWriter.HISTORY_REQUEST -> new Message.HistoryRequest(readPosition(), 0);
+      case FrameWriter.SNAPSHOT_HISTORY_REQUEST ->
+          new Message.HistoryRequest(readPosition(), readNonNegative());
       case FrameWriter.HISTORY_RESPONSE -> readHistoryResponse();
       case FrameWriter.TIMEOUT_NOW -> new TimeoutNow();
       case FrameWriter.SNAPSHOT_CHUNK ->

@@ -63,6 +63,7 @@ final class FrameWriter {
   static final int LINEAGE_RESPONSE = 27;
   static final int LINEAGE_RESET = 28;
   static final int BOUNDED_VOTE_RESPONSE = 29;
+  static final int SNAPSHOT_HISTORY_REQUEST = 30;
 
   /** In place of the time of an empty chunk of history. */
   static final long COMPLETE_HISTORY_MARK = 1;
@@ -202,6 +203,10 @@ final class FrameWriter {
         writeFetchRequest(response.request());
         fields.writeVarint(response.payloads().size());
         response.payloads().forEach(this::writePayload);
+      }
+      case Message.HistoryRequest request when request.lastTerm() > 0 -> {
+        request.successor().writeTo(fields.writeByte(SNAPSHOT_HISTORY_REQUEST));
+        fields.writeVarint(request.lastTerm());
       }
       case Message.HistoryRequest request ->
           request.successor().writeTo(fields.writeByte(HISTORY_REQUEST));

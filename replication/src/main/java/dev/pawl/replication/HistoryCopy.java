@@ -79,12 +79,14 @@ final class HistoryCopy {
   }
 
   /**
-   * Returns what it means if this replica lacks the entries before {@code index}. Of several
-   * copies, the one with the newest gap waits for no other.
+   * Returns what it means if this replica lacks the requested entries. Of several copies, the one
+   * with the newest gap waits for no other. For equal gaps, that is the one that knows the gap's
+   * last term.
    */
-  HistoryCoverage getCoverage(long index) {
+  HistoryCoverage getCoverage(HistoryRequest request) {
+    long index = request.successor().index();
     if (index > group.log.getCommitIndex()
-        || (isPending() && (gap == null || index < gap.successorIndex()))) {
+        || (isPending() && (gap == null || precedesGap(request, gap)))) {
       return HistoryCoverage.BEHIND;
     }
     return isComplete() && getWal().hasSpaceForHistory()
@@ -142,6 +144,17 @@ final class HistoryCopy {
     return !silentMemberIds.isEmpty()
         && silentMemberIds.stream()
             .noneMatch(id -> host.peers.hasSentFrameWithin(id, timeoutMillis));
+  }
+
+  private boolean precedesGap(HistoryRequest request, HistoryGap ownGap) {
+    long index = request.successor().index();
+    return index < ownGap.successorIndex()
+        || (index == ownGap.successorIndex() && request.lastTerm() == 0 && getLastTerm(ownGap) > 0);
+  }
+
+  /** Proven restarts show cluster version 4, which a request with a term needs. */
+  private long getLastTerm(HistoryGap requested) {
+    return host.isProvenRestartEnabled ? requested.lastTerm() : 0;
   }
 
   private GroupLog getWal() {
@@ -220,7 +233,10 @@ final class HistoryCopy {
   }
 
   private void sendRequest(int sourceId, HistoryGap requested) {
-    group.send(sourceId, Envelope.UNKNOWN_BOOT, new HistoryRequest(getSuccessor(requested)));
+    group.send(
+        sourceId,
+        Envelope.UNKNOWN_BOOT,
+        new HistoryRequest(getSuccessor(requested), getLastTerm(requested)));
   }
 
   private void onTimeout(HistoryRound current, HistoryGap requested) {

@@ -176,8 +176,12 @@ sealed interface Message {
   /** The first of the requested commands; none if the sender lacks the very first. */
   record FetchResponse(FetchRequest request, List<byte[]> payloads) implements Message {}
 
-  /** Asks any replica for the history that precedes {@code successor}. */
-  record HistoryRequest(LogPosition successor) implements Message {}
+  /**
+   * Asks any replica for the history that precedes {@code successor}.
+   *
+   * @param lastTerm see {@link dev.pawl.storage.HistoryGap}; 0 below cluster version 4
+   */
+  record HistoryRequest(LogPosition successor, long lastTerm) implements Message {}
 
   /** What an empty {@link HistoryResponse} says about the requested history. */
   enum HistoryCoverage {

@@ -89,6 +89,27 @@ class CompleteHistoryTest {
     assertThat(rebuilt.readEntry(GROUP, 10)).isNull();
   }
 
+  /** No replica then has both the snapshot's last entry and its successor. */
+  @Test
+  void logThatEndsAtAnotherReplicasSnapshotFillsItsGap() {
+    cluster.getNodes().forEach(node -> node.getHost().setDemotionEnabled(false));
+    cluster.network.isolate(rebuilt);
+    long snapshotIndex = writeHistoryUntilBaseExceeds(first, 10);
+    cluster.runFor(5_000);
+    cluster.network.heal();
+    isolateAndDropHistoryRequests(second);
+    cluster.waitUntil("a snapshot", () -> rebuilt.getStatus(GROUP).lastIndex() > snapshotIndex);
+    writeHistoryUntilBaseExceeds(rebuilt, snapshotIndex);
+    assertThat(second.getStatus(GROUP).lastIndex()).isEqualTo(snapshotIndex);
+    assertThat(rebuilt.readEntry(GROUP, snapshotIndex)).isNull();
+
+    replaceDisk(first);
+    cluster.network.heal();
+
+    cluster.healAndConverge(cluster.getNodes());
+    cluster.getNodes().forEach(node -> checkHistory(node, snapshotIndex + 1));
+  }
+
   @Test
   void sourceWithDamageDoesNotEndACopyWhileTheIntactOneIsSilent() {
     long lastIndex = writeHistory(500);
@@ -180,6 +201,19 @@ class CompleteHistoryTest {
     cluster.commitCommands(commandCount);
     cluster.runFor(300);
     return cluster.waitForLeader().getStatus(GROUP).commitIndex();
+  }
+
+  private long writeHistoryUntilBaseExceeds(TestNode node, long index) {
+    long lastIndex;
+    do {
+      lastIndex = writeHistory(500);
+    } while (node.getBaseIndex(GROUP) <= index);
+    return lastIndex;
+  }
+
+  private void isolateAndDropHistoryRequests(TestNode node) {
+    cluster.network.isolate(node);
+    cluster.network.hold(transit -> transit.getMessage() instanceof Message.HistoryRequest);
   }
 
   private void replaceDisk(TestNode node) {

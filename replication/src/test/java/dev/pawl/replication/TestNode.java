@@ -206,6 +206,10 @@ final class TestNode implements Clock, ReplicaListener {
     execute(() -> storage.sync(action));
   }
 
+  long getBaseIndex(int groupId) {
+    return storage.openLog(groupId).getBaseIndex();
+  }
+
   /** Runs the cluster while it reads an entry of the log or its history; null if there is none. */
   LogEntry readEntry(int groupId, long index) {
     AtomicReference<LogEntry> result = new AtomicReference<>();

@@ -6,8 +6,14 @@ package dev.pawl.storage;
  *
  * @param successorIndex exceeds the log's last index if no entry follows the gap yet
  * @param successorTerm 0 in that case
+ * @param lastTerm the term of the gap's last entry if a snapshot ended there, or 0 if it is
+ *     unknown. It identifies the gap to a log that ends there too, and so lacks the successor
  */
-public record HistoryGap(long successorIndex, long successorTerm) {
+public record HistoryGap(long successorIndex, long successorTerm, long lastTerm) {
+  public HistoryGap(long successorIndex, long successorTerm) {
+    this(successorIndex, successorTerm, 0);
+  }
+
   /** The outcome of {@link GroupLog#importHistory}. */
   public enum ImportResult {
     STORED,

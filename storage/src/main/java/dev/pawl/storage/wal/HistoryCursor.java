@@ -150,7 +150,10 @@ final class HistoryCursor {
     }
     try {
       LogEntry first = find(firstIndex);
-      return first == null ? null : new HistoryGap(firstIndex, first.term());
+      return first == null
+          ? null
+          : new HistoryGap(
+              firstIndex, first.term(), group.getState().getSnapshotTermBefore(firstIndex));
     } catch (DamagedDataException _) {
       return findNewestDamage(firstIndex);
     }
@@ -210,7 +213,9 @@ final class HistoryCursor {
       throws IOException {
     long index = gap.successorIndex();
     LogEntry successor = find(index);
-    if (successor == null || successor.term() != gap.successorTerm()) {
+    boolean hasLastEntry =
+        gap.lastTerm() > 0 && group.getState().hasEntry(index - 1, gap.lastTerm());
+    if (!hasLastEntry && (successor == null || successor.term() != gap.successorTerm())) {
       return HistoryChunk.EMPTY;
     }
     List<LogEntry> entries = new ArrayList<>();
@@ -219,7 +224,12 @@ final class HistoryCursor {
     long minMillis = Long.MIN_VALUE;
     try {
       for (long sizeBytes = 0; sizeBytes < maxBytes; ) {
-        LogEntry entry = find(--index);
+        index--;
+        // The request proves that the WAL's entry has committed.
+        LogEntry entry =
+            hasLastEntry && entries.isEmpty() && find(index) == null
+                ? findInWal(index)
+                : find(index);
         if (entry == null) {
           break;
         }

@@ -20,7 +20,10 @@ final class LogState {
 
   private static final long MAX_INDEX = 1L << 62;
 
-  /** Consecutive entries of one term that also have consecutive ordinals. */
+  /**
+   * Consecutive entries of one term that also have consecutive ordinals. In a gap, {@code term} is
+   * that of the last index, or 0 if it is unknown.
+   */
   private record Run(long firstIndex, long term, long firstOrdinal) {
     /** Returns a run of indexes that a reset has skipped. */
     static Run createGap(long firstIndex) {
@@ -151,6 +154,15 @@ final class LogState {
     return index == baseIndex ? baseTerm : runs.get(findRun(index)).term;
   }
 
+  /** Returns the term of the snapshot that ends just before {@code index}, or 0 if unknown. */
+  long getSnapshotTermBefore(long index) {
+    if (!hasOrdinal(index) || index == runs.getFirst().firstIndex) {
+      return 0;
+    }
+    Run previous = runs.get(findRun(index - 1));
+    return previous.isGap() ? previous.term : 0;
+  }
+
   long getOrdinal(long index) {
     return runs.get(findRun(index)).getOrdinal(index);
   }
@@ -174,6 +186,11 @@ final class LogState {
           "appended index " + index + " is outside [" + minIndex + ", " + (lastIndex + 1) + "]");
     }
     removeRunsFrom(index);
+    if (baseIndex > 0 && (runs.isEmpty() || runs.getLast().isGap())) {
+      // The gap keeps the snapshot's term after the base has risen.
+      long gapIndex = runs.isEmpty() ? baseIndex : runs.removeLast().firstIndex;
+      runs.add(new Run(gapIndex, baseTerm, 0));
+    }
     lastIndex = index;
     lastOrdinal++;
     if (runs.isEmpty()
