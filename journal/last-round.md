@@ -156,6 +156,9 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [C13](bug-C13.md) | fixed | `PutTest.startsALifetimeThatKeepsItsTimersAndFromWhichAReplayStarts` |
 | [C14](bug-clients2-05.md) | fixed | `RestoredSourceTest.recordsThatTheBackupLacksAndKafkaHasDroppedAreAnErrorUntilTheOffsetIsReset` |
 | [C16](bug-C16.md) | fixed | None |
+| [catalog-only-in-memory](bug-catalog-only-in-memory.md) | fixed | `DataLossTest.learnerThatHasOnlyFetchedTheCatalogHasNotCaughtUp` |
+| [earlier-erasure-repeated](bug-earlier-erasure-repeated.md) | fixed | `ErasureReporterTest` |
+| [log-ends-at-snapshot](bug-log-ends-at-snapshot.md) | fixed | `CompleteHistoryTest.logThatEndsAtAnotherReplicasSnapshotFillsItsGap` |
 | [catalog-loss-unreported](bug-catalog-loss-unreported.md) | fixed | `DataLossTest.lossOfBothCatalogVotersAfterAMoveIsReported` |
 | [change-expired-after-loss](bug-change-expired-after-loss.md) | fixed | `SimulationTest.keepsEveryInvariantAcrossAcceptedLosses` |
 | [clients2/01](bug-clients2-01.md) | fixed | `DeposedLeaderTest.compactedTopicReturnsNoStaleValue` |

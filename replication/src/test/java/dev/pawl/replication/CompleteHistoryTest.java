@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What may and may not end a copy of history, and that every replica ends with every input. */
 class CompleteHistoryTest {
@@ -90,8 +91,9 @@ class CompleteHistoryTest {
   }
 
   /** No replica then has both the snapshot's last entry and its successor. */
-  @Test
-  void logThatEndsAtAnotherReplicasSnapshotFillsItsGap() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logThatEndsAtAnotherReplicasSnapshotFillsItsGap(boolean isRestarted) {
     cluster.getNodes().forEach(node -> node.getHost().setDemotionEnabled(false));
     cluster.network.isolate(rebuilt);
     long snapshotIndex = writeHistoryUntilBaseExceeds(first, 10);
@@ -103,8 +105,11 @@ class CompleteHistoryTest {
     assertThat(second.getStatus(GROUP).lastIndex()).isEqualTo(snapshotIndex);
     assertThat(rebuilt.readEntry(GROUP, snapshotIndex)).isNull();
 
+    if (isRestarted) {
+      rebuilt.restart();
+      configure(rebuilt);
+    }
     replaceDisk(first);
-    cluster.network.heal();
 
     cluster.healAndConverge(cluster.getNodes());
     cluster.getNodes().forEach(node -> checkHistory(node, snapshotIndex + 1));
