@@ -1,12 +1,14 @@
 package dev.pawl.client;
 
 import static dev.pawl.client.PawlClient.await;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
+import dev.pawl.protocol.PartitionRequest.CheckedStream;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
@@ -14,8 +16,9 @@ import java.time.Duration;
 /**
  * Resolves a stream's name, also while the catalog has no leader. Thread-safe.
  *
- * <p>It then reads a node's copy, which may lack a stream or have a removed namesake. A removal
- * that succeeded is in force on every partition, so any one of them can rule out the second case.
+ * <p>It then reads a node's copy, which may lack a stream, have a removed namesake, or have
+ * outdated modules. A removal or deploy that succeeded is in force on every partition, so any one
+ * of them can correct the last two cases.
  */
 final class StreamFinder {
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(500);
@@ -43,8 +46,7 @@ final class StreamFinder {
     }
     try {
       StreamDefinition copy = await(client.callAnyNode(new FindStream(tenant, stream)));
-      checkStreamExists(copy.id());
-      return copy;
+      return requireNonNullElse(checkStream(copy.id()).definition(), copy);
     } catch (PawlException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -55,15 +57,14 @@ final class StreamFinder {
   }
 
   /** Asks the partitions in turn until one answers, and throws its error if it has one. */
-  private void checkStreamExists(int streamId) {
+  private CheckedStream checkStream(int streamId) {
     long startNanos = System.nanoTime();
     int partition = nextPartition;
     while (true) {
       try {
-        await(
+        return await(
             client.call(
                 partition, new CheckStream(streamId), client.extendTimeout(LEADER_TIMEOUT)));
-        return;
       } catch (PawlException e) {
         if (!Retries.isRetriable(e.getCode())
             || client.isClosed()

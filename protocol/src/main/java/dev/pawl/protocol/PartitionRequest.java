@@ -672,7 +672,10 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   @Operation(
       roles = {SEND, READ},
       effect = NONE)
-  record CheckStream(int streamId) implements PartitionRequest<Done> {}
+  record CheckStream(int streamId) implements PartitionRequest<CheckedStream> {}
+
+  /** {@code definition} has every deploy that has succeeded. It is null from release 0.2.0. */
+  record CheckedStream(@Nullable StreamDefinition definition) {}
 
   /** Reports what one stream, or each of {@link #ALL_STREAMS}, holds in this partition. */
   @Operation(roles = READ, effect = NONE)

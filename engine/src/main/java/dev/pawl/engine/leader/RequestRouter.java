@@ -11,6 +11,7 @@ import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.CheckLosses;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
+import dev.pawl.protocol.PartitionRequest.CheckedStream;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
@@ -53,6 +54,7 @@ import dev.pawl.protocol.PartitionRequest.TakeCut;
 import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request.Done;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -223,8 +225,11 @@ final class RequestRouter {
           erasures.countForwarded(call, authorize(call, request.streamId()), request);
       case ReadLogs request -> logs.readLines(call, authorize(call, request.streamId()).id());
       case CheckStream request -> {
-        authorize(call, request.streamId());
-        call.replyAfterConfirmation(new Done());
+        ActiveStream stream = authorize(call, request.streamId());
+        var reply =
+            new CheckedStream(leader.loop().directory().getDefinitions().findStream(stream.id()));
+        call.reserveReply(RecordCodec.encode(CheckedStream.class, reply).length);
+        call.replyAfterConfirmation(reply);
       }
       case GetUsage request -> {
         authorizeScope(call, request.streamId());
