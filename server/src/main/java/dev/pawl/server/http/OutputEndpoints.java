@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Streams outputs as server-sent events, whose ids are cursors. */
 final class OutputEndpoints {
@@ -54,6 +55,9 @@ final class OutputEndpoints {
   }
 
   private final Pools pools;
+  private final StartPacer pacer =
+      new StartPacer(
+          Runtime.getRuntime().availableProcessors(), System::nanoTime, LockSupport::parkNanos);
 
   OutputEndpoints(Pools pools) {
     this.pools = pools;
@@ -74,11 +78,21 @@ final class OutputEndpoints {
             .withBudget(new PooledBudget(pools.httpOutputs(), tenantId))
             .withWatcher(client.getWatcher())
             .withStopAtEnd(!exchange.getBooleanParameter("follow", true));
-    int unitCount =
-        Math.ceilDiv(
-            client.getClient().getRouting().partitioner().partitionCount(),
-            Pools.PARTITIONS_PER_STREAM_UNIT);
+    int partitionCount = client.getClient().getRouting().partitioner().partitionCount();
+    int unitCount = Math.ceilDiv(partitionCount, Pools.PARTITIONS_PER_STREAM_UNIT);
     pools.httpStreams().acquire(tenantId, unitCount);
+    try {
+      int readCount = Math.ceilDiv(partitionCount, options.shard().count());
+      if (pacer.awaitTurn(tenantId, readCount, exchange::isConnected)) {
+        writeStream(exchange, client, options);
+      }
+    } finally {
+      pools.httpStreams().release(tenantId, unitCount);
+    }
+  }
+
+  private static void writeStream(Exchange exchange, TokenClient client, ConsumerOptions options)
+      throws IOException {
     try (OutputConsumer consumer = client.getClient().createConsumer(options)) {
       // The response starts after this, so that a refused read gets its own status.
       consumer.checkStart();
@@ -91,14 +105,12 @@ final class OutputEndpoints {
           keepaliveAtNanos = System.nanoTime() + KEEPALIVE_INTERVAL_NANOS;
         }
         Cursor cursor = consumer.getCursor();
-        writeOutputs(
-            exchange,
-            cursor,
-            consumer.poll(POLL_TIMEOUT),
-            streamId == PartitionRequest.ALL_STREAMS);
+        List<Output> outputs = consumer.poll(POLL_TIMEOUT);
+        if (!outputs.isEmpty()) {
+          writeOutputs(
+              exchange, cursor, outputs, options.streamId() == PartitionRequest.ALL_STREAMS);
+        }
       }
-    } finally {
-      pools.httpStreams().release(tenantId, unitCount);
     }
   }
 
@@ -119,9 +131,7 @@ final class OutputEndpoints {
         events.writeBytes(EVENT_END);
       }
     }
-    if (events.size() > 0) {
-      exchange.writeEvents(events.toByteArray());
-    }
+    exchange.writeEvents(events.toByteArray());
   }
 
   private static void writeOutput(JsonGenerator json, Output output, boolean namesStream)
