@@ -89,7 +89,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine/14](bug-engine-14.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.missedUpgradeIsOneStepOfTheCurrentBinaryAndConfiguration`, `VersionPropertyTest` |
 | [expelled-member](bug-expelled-member.md) | fixed | `StreamStartsTest`, `ExpelledMemberTest` |
 | [fatigue-edge](bug-fatigue-edge.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakRaiseNoCertainLimit` |
-| [stale-marker](proven-restarts.md#open-stale-marker) | open | `ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` (fails) |
+| [stale-marker](proven-restarts.md#open-stale-marker) | fixed on one machine; open with two | `MarkerFileTest.returnFromAnotherDataDirectoryIsNotProven`, `ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` (fails) |
+| [omitted-inputs](complete-replicas.md#open-omitted-inputs) | open | `OmittedInputsCopyTest` (fails) |
 | [forwarded-silence](refusal-notices.md) | open | `TimeTest.forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert` (fails) |
 | [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
