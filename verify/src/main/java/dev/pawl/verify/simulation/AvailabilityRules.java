@@ -25,6 +25,8 @@ final class AvailabilityRules {
   /** Allows for a sync, and for the interval at which replicas are inspected. */
   private static final long MIN_ROUND_TRIP_MILLIS = 60;
 
+  private static final int MIN_CONFIRMING_NODE_COUNT = 5;
+
   private record ReplicaId(int nodeId, int groupId) {}
 
   private final Environment environment;
@@ -112,6 +114,11 @@ final class AvailabilityRules {
       // Restarted replicas alone wait for the catalog.
       return normalIds.isEmpty() && !hasCatalog;
     }
+    if (groupId == Frames.CATALOG_GROUP
+        && 2 * normalIds.size() < voterIds.size()
+        && isNeededToConfirmVoters(statuses)) {
+      return true;
+    }
     if (!voterIds.contains(deadId)) {
       // A reboot needs half of the voters normal, or else the demoted replicas.
       return !hasCatalog
@@ -122,6 +129,18 @@ final class AvailabilityRules {
       return true;
     }
     return !mayTakeOver(groupId, membership, hasCatalog);
+  }
+
+  /** Rebooted voters of the catalog ask every host of a partition, unless five members answer. */
+  private boolean isNeededToConfirmVoters(Map<Integer, ReplicaStatus> statuses) {
+    Catalog catalog = getNewestCatalog();
+    long answerCount =
+        catalog.getNodes().stream()
+            .flatMap(node -> Stream.ofNullable(statuses.get(node.getId())))
+            .filter(status -> status.lastIndex() > 0)
+            .count();
+    return answerCount < MIN_CONFIRMING_NODE_COUNT
+        && catalog.getAssignments().stream().anyMatch(it -> it.getHostIds().contains(deadId));
   }
 
   /** Three nodes have no takeover, but only a planned stop lets them demote this early. */
