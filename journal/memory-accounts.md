@@ -51,3 +51,8 @@ Slow readers cannot overfill the pool, which is what ended the earlier attempt.
 ## History
 
 [Shares of history](history-shares.md) has this part.
+
+## A second copy of every configuration
+
+On a busy machine, `HeapAccountingTest` failed for large configurations, with 48 MiB uncharged. A heap dump showed why: the node that validates or preloads a version kept the request's array, and the catalog decoded its own from the log. Only one was charged.
+The cache now takes the catalog's arrays. The highest uncharged sample of that load fell from 51 to 34 MiB, in two runs each. An active version's loaded module still holds the request's copy, and a flush of the catalog holds one more while it runs.

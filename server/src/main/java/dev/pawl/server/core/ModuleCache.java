@@ -60,8 +60,11 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private static final class Slot {
     final CodeId code;
     final int tenantId;
-    final byte[] wasm;
-    final byte[] config;
+
+    /** The catalog's arrays replace a request's equal ones, so that the node keeps one copy. */
+    volatile byte[] wasm;
+
+    volatile byte[] config;
     final Set<Integer> userTenantIds = new HashSet<>();
 
     /** This binary with the configurations that rebuilds have asked for, while it is active. */
@@ -223,9 +226,10 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
           if (!version.isExpired()) {
             CodeId code = version.getCodeId();
             byte[] wasm = requireNonNull(catalog.findBinary(code.sha256())).wasm();
-            Slot slot =
-                getOrCreateSlot(
-                    tenantId, code, wasm, catalog.getConfig(code), version.imageBytes());
+            byte[] config = catalog.getConfig(code);
+            Slot slot = getOrCreateSlot(tenantId, code, wasm, config, version.imageBytes());
+            slot.wasm = wasm;
+            slot.config = config;
             references.add(addReference(slot, module.isActive(version)));
           }
         }
