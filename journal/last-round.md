@@ -132,7 +132,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [user/12](bug-user-12.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `DetectorExamplesTest.useInAGapIsNeverATheft` |
 | [W2](bug-D4.md) | no bug: outside the failure model | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneContinueFromTheOldDisks` |
 | [W3](bug-D4.md) | no bug: outside the failure model | `RestartLimitsTest.plainOverrideContinuesFromIntactDisks`, `RestartLimitsTest.plainOverrideContinuesFromACopyOfADiskThatIsTooRecentForItsMarks` |
-| [X6](bug-X6.md) | not reached | `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne` (fails) (slower, not starved, in four runs; tuning is speed work) |
+| [X6](bug-X6.md) | not reached | `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne` (fails) (slower, not starved; [measured](isolation-latency.md), with no single cause) |
+| [stream-starts](isolation-latency.md) | not reached | `StartPacerTest` covers the pacing. The limit of 250 ms depends on timing, and has no test |
 | [admin3/01](bug-admin3-01.md) | fixed | `OutputConsumerTest.unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn` |
 | [admin3/02](bug-admin3-02.md) | fixed | `SendFilesTest.lineWithASequenceDoesNotOvertakeOneWithout` |
 | [admin3/03](bug-admin3-03.md) | fixed | `AdministrationApiTest.changeIdCreatesNoRemovedStreamAndRepeatsADeletionsResult` |
