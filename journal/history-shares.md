@@ -41,6 +41,8 @@ The real splitter and storage on a simulated disk: 400,000 messages/s of 100 byt
 
 The 4,096 bytes are the first manifest. Measuring took 36 to 78 ns of the writer thread's CPU time per message, on a loaded machine: about 3% of a core at that rate. Throughput on real disks was not measured.
 A single tenant whose commits are mostly padding is light, and gets a longer history for at most an eighth more bytes. After a restart, segments from before it are read whatever they hold, since the counters are not stored.
+The WAL's measured size starts at its recovered size. When it started at 0, the first tenant to write after a restart was heavy, and a rolling restart dropped its extracts on every node.
+The tenant that filled those segments has no counter then, so its records are copied, and compaction drops them first.
 A rebuild walks the chain from its head for each chunk that it reads, which is quadratic in a long chain. The main sources gain 1769 lines and lose 90.
 
 ## Tests

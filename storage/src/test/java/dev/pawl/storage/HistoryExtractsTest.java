@@ -84,6 +84,18 @@ class HistoryExtractsTest {
   }
 
   @Test
+  void lightOwnerThatWritesFirstAfterARestartKeepsItsHistory() {
+    appendCommands(GROUP, 100, 2_000, _ -> QUIET);
+    appendBurst(OTHER_GROUP);
+    node.restart();
+    node.getStorage().setHistorySplitter(splitter);
+    entriesByGroupId.keySet().forEach(this::releaseEntries);
+    appendCommands(GROUP, 100, 3_000, _ -> QUIET);
+
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(200);
+  }
+
+  @Test
   void steadyLightOwnerEvictsNoHistoryOfALighterOne() {
     appendCommands(GROUP, 10, 100, _ -> QUIET);
     appendCommands(GROUP, 4_000, 10_000, count -> count % 12 == 0 ? 3 : NOISY);
@@ -272,7 +284,9 @@ class HistoryExtractsTest {
     long fromIndex = random.nextLong(entriesByGroupId.get(groupId).firstKey(), lastIndex + 1);
     for (long index : count == 0 ? List.of(fromIndex) : List.of(fromIndex, descending.partIndex)) {
       PartCollector ascending = readParts(groupId, ownerId, index, 1);
-      if (ascending.visitedIndex > 0 || (count > 0 && index >= descending.partIndex)) {
+      // The reclaimer may run between two reads, so only a later read proves that index was kept.
+      long keptIndex = readParts(groupId, ownerId, lastIndex, -1).partIndex;
+      if (ascending.visitedIndex > 0 || (keptIndex > 0 && index >= keptIndex)) {
         assertThat(ascending.visitedIndex).isEqualTo(lastIndex);
         assertThat(ascending.parts)
             .isEqualTo(

@@ -37,9 +37,13 @@ final class OwnerUsage {
   private long segmentNumber;
   private double walBytes;
 
-  /** {@code retainedBytes} is the size of the WAL when it is full. */
-  OwnerUsage(long retainedBytes) {
+  /**
+   * {@code retainedBytes} is the size of the WAL when it is full, {@code recoveredBytes} its size
+   * at the start.
+   */
+  OwnerUsage(long retainedBytes, long recoveredBytes) {
     this.retainedBytes = retainedBytes;
+    walBytes = Math.min(retainedBytes, recoveredBytes);
   }
 
   void setSplitter(HistorySplitter splitter) {

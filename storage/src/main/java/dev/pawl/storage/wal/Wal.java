@@ -99,7 +99,9 @@ public final class Wal implements Closeable {
         new ExpiryClock(context.clock(), oldestWriteMillis, config.getPurgeInterval().dividedBy(2));
     SegmentTrimmer trimmer = new SegmentTrimmer(directory, segments, writer::getDurablePosition);
 
-    ownerUsage = new OwnerUsage(Math.max(config.historyBytes(), config.logBytes()));
+    ownerUsage =
+        new OwnerUsage(
+            Math.max(config.historyBytes(), config.logBytes()), segments.getSealedSizeBytes());
     extracts =
         new HistoryExtracts(
             directory,
