@@ -15,6 +15,7 @@ import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.NodeRequest.ReportRefusal;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.Output;
@@ -401,7 +402,7 @@ final class FakeCluster implements AutoCloseable {
       return new Welcome(nodeId, clusterId, Principal.OPERATOR, null, incarnations);
     } else if (request instanceof BeginCatalogChange || request instanceof BeginPartitionChange) {
       return new ChangeId(ISSUED_NONCE, 0, 0, 0);
-    } else if (request instanceof Ping) {
+    } else if (request instanceof Ping || request instanceof ReportRefusal) {
       return new Done();
     } else if (request instanceof GetRouting) {
       return new Routing(
