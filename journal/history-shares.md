@@ -28,6 +28,7 @@ They were compared on paper, except for the chosen one.
 | **Counters on the writer thread; the smallest tenants up to an eighth of the WAL, less those within a factor of 2 of the next** | Chosen. The factor keeps an arbitrary eighth of equal tenants from being copied |
 
 Extracts have a quarter of the budget. Without a second rule, a steady light tenant would fill that and evict a lighter one, which is the same bug. So a compaction drops the oldest sections of tenants above half of an equal share, and frees a quarter at a time.
+The tenants that stay in a rewritten file are charged its new size. Charged the old one, the lightest tenant seemed to exceed its share and lost its sections next.
 
 ## Cost
 

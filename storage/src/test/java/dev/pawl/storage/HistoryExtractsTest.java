@@ -105,6 +105,22 @@ class HistoryExtractsTest {
     assertThat(getExtractBytes()).isLessThanOrEqualTo(HISTORY_BYTES / 4);
   }
 
+  @Test
+  void compactionKeepsALightOwnerThatSharesItsFiles() {
+    node = new SimulatedNode(2);
+    node.getDisk()
+        .setConfig(CONFIG.withLogBytes(4 << 20).withHistory(CONFIG.historyAge(), 8 << 20));
+    node.getStorage().setHistorySplitter(splitter);
+    appendCommands(GROUP, 2, 1, count -> 4 + count);
+    for (int round = 0; round < 30; round++) {
+      appendCommands(GROUP, 1, 100, _ -> QUIET);
+      appendCommands(GROUP, 12, 100_000, count -> count == 0 ? 3 : NOISY);
+    }
+
+    assertThat(checkHistory(GROUP, 3)).isLessThan(30);
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(30);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3_000})
   void equalOwnersCauseNoReadAndNoWrite(int ownerCount) {

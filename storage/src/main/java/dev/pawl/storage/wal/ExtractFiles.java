@@ -1,5 +1,7 @@
 package dev.pawl.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -72,6 +74,10 @@ final class ExtractFiles {
   /** Returns a copy, oldest first. */
   List<ExtractFile> getFiles() {
     return List.copyOf(filesById.values());
+  }
+
+  ExtractFile getFile(long id) {
+    return requireNonNull(filesById.get(id));
   }
 
   /** Counts whole blocks. */

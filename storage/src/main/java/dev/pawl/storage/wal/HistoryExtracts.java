@@ -244,7 +244,7 @@ final class HistoryExtracts {
         if (kept.isEmpty()) {
           files.deleteFile(file);
         } else if (files.tryWriteSections(file.id(), file.writeMillis(), kept)) {
-          chargeSections(file, kept, bytesByOwnerId, 1);
+          chargeSections(files.getFile(file.id()), kept, bytesByOwnerId, 1);
         } else {
           deleteThroughLast(file::equals);
         }
