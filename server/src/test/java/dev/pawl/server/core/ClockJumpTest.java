@@ -103,7 +103,9 @@ class ClockJumpTest {
     setClockError(DAY_MILLIS, NODE_IDS);
     cluster.events.runFor(60_000);
 
-    assertThat(NODE_IDS).allSatisfy(nodeId -> assertThat(getErrorMillis(nodeId)).isZero());
+    // Node 3 has its time from a peer's reply, which is exact only to within the round trip.
+    assertThat(NODE_IDS)
+        .allSatisfy(nodeId -> assertThat(getErrorMillis(nodeId)).isBetween(-5L, 5L));
   }
 
   @Test
