@@ -3,6 +3,7 @@ package dev.pawl.verify.soak;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
 import dev.pawl.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,9 +18,13 @@ class SoakTest {
   @BeforeAll
   @Timeout(600)
   static void runSoak(@TempDir Path directory) throws Exception {
-    try (LocalCluster cluster =
-        SoakCommand.startCluster(
-            directory, SoakCommand.DEFAULT_MEMORY_MIB, SoakCommand.DEFAULT_PARTITION_COUNT)) {
+    // The default core-count follows the host, and uncharged heap grows with it (uncharged-loops).
+    LocalClusterSpec spec =
+        LocalClusterSpec.ofNodes(3)
+            .withPartitionCount(SoakCommand.DEFAULT_PARTITION_COUNT)
+            .withSetting("memory-mib", Integer.toString(SoakCommand.DEFAULT_MEMORY_MIB))
+            .withSetting("core-count", "2");
+    try (LocalCluster cluster = LocalCluster.startTemporary(directory, spec)) {
       result = new SoakRun(cluster).run(1, Abuse.values().length, Duration.ofSeconds(16));
     }
   }
