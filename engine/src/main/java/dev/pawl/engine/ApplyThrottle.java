@@ -1,8 +1,8 @@
 package dev.pawl.engine;
 
-import dev.pawl.engine.leader.LoopServices;
+import dev.pawl.engine.runtime.LoopServices;
 import dev.pawl.engine.state.PartitionState;
-import dev.pawl.engine.state.PermitQueue;
+import dev.pawl.engine.state.memory.PermitQueue;
 
 /**
  * Delays a follower's entries while memory is short. A follower cannot refuse one, but it

@@ -1,10 +1,15 @@
 package dev.pawl.engine;
 
+import dev.pawl.engine.forwarding.ForwardFrames;
+import dev.pawl.engine.forwarding.ForwardSession;
+import dev.pawl.engine.forwarding.ForwardTransport;
 import dev.pawl.engine.leader.Leader;
-import dev.pawl.engine.leader.LoopServices;
-import dev.pawl.engine.leader.RefusalNotices;
 import dev.pawl.engine.metrics.EngineMetrics;
-import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.runtime.ModuleProvider;
+import dev.pawl.engine.state.memory.NodeMemory;
+import dev.pawl.engine.timers.RefusalNotices;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Definitions;

@@ -1,16 +1,16 @@
 package dev.pawl.engine;
 
-import dev.pawl.engine.leader.BackupCut;
+import dev.pawl.engine.backup.BackupCut;
+import dev.pawl.engine.intake.ProgressWatchdog;
 import dev.pawl.engine.leader.Leader;
-import dev.pawl.engine.leader.LoopServices;
-import dev.pawl.engine.leader.ProgressWatchdog;
-import dev.pawl.engine.leader.TimerHold;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.RecordCursor;
-import dev.pawl.engine.state.LoggedStates;
+import dev.pawl.engine.runtime.LoopServices;
 import dev.pawl.engine.state.LostInstances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
+import dev.pawl.engine.state.instances.LoggedStates;
+import dev.pawl.engine.timers.TimerHold;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.WriteBatch;

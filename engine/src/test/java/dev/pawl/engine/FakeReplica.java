@@ -2,10 +2,10 @@ package dev.pawl.engine;
 
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.replication.GatedAction;
-import dev.pawl.replication.HistoryEpochs;
-import dev.pawl.replication.LogPosition;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;

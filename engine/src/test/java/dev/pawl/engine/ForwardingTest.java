@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.guest.SendTraps;
-import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.engine.state.Outboxes;
+import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Limits;

@@ -10,7 +10,7 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
-import dev.pawl.replication.HistoryEpochs;
+import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

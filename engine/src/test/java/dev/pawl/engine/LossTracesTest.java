@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import static dev.pawl.engine.FakeCatalog.NEXT_STREAM_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionLoss;
@@ -16,7 +17,7 @@ import dev.pawl.protocol.PartitionRequest.PauseForwarding;
 import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
-import dev.pawl.replication.HistoryEpochs;
+import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,7 +2,8 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;

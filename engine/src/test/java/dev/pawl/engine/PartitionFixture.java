@@ -3,7 +3,10 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.pawl.engine.forwarding.ForwardSession;
+import dev.pawl.engine.forwarding.ForwardTransport;
 import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;

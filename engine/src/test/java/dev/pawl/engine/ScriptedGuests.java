@@ -2,6 +2,7 @@ package dev.pawl.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.engine.runtime.ModuleProvider;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.ExecutionLevel;

@@ -1,5 +1,7 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.SnapshotStore.SnapshotSource;
 import dev.pawl.storage.StoreReader;

@@ -1,5 +1,8 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.quorum.Membership;
+
 /** Observes a host's groups. Calls come from {@link ReplicaHost#endTurn}, and may use the host. */
 public interface ReplicaListener {
   /** The node believed to lead has changed; {@code leaderId} may be {@link Replica#NO_NODE}. */

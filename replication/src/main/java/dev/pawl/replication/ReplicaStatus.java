@@ -1,5 +1,8 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.quorum.Role;
 import java.util.List;
 
 /**

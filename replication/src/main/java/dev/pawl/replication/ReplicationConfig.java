@@ -1,5 +1,7 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.host.ReplicaHost;
+
 /**
  * Timeouts and bounds of one {@link ReplicaHost}.
  *

@@ -3,6 +3,7 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.replication.transport.Message;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.time.Duration;

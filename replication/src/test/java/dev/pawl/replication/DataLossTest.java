@@ -3,13 +3,15 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.Message.PollResponse;
 import dev.pawl.replication.TestNetwork.Transit;
+import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.quorum.Role;
+import dev.pawl.replication.transport.Message.PollResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Groups in which most of the voters have lost their disks, and no operator intervenes. */
-class DataLossTest {
+public class DataLossTest {
   @Test
   void twoEmptyVotersDoNotElectTheStaleThird() {
     TestCluster cluster = TestCluster.startGroup(3, 3);
@@ -201,7 +203,7 @@ class DataLossTest {
     assertThat(cluster.getBlockingFlaggedIds(GROUP)).containsExactly(flaggedIds);
   }
 
-  static boolean leavesJointConsensus(Transit transit) {
+  public static boolean leavesJointConsensus(Transit transit) {
     return transit.hasMembership(membership -> membership.isVoter(4) && !membership.isJoint());
   }
 }

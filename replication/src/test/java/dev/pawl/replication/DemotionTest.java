@@ -3,6 +3,9 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.replication.quorum.Electorate;
+import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.quorum.SettledMembership;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,7 +11,7 @@ import java.util.function.LongSupplier;
  * The invariants of one group, checked against what all its state machines observe. All epochs
  * share one history, except where a test has called {@link #allowLoss}.
  */
-final class GroupChecker {
+public final class GroupChecker {
   private static final class History {
     final Map<Long, Long> committedHashByCount = new HashMap<>();
     final Map<Long, Long> committedHashByIndex = new HashMap<>();
@@ -37,7 +38,7 @@ final class GroupChecker {
   }
 
   /** Returns the number of commands up to the last one that any client saw in the newest epoch. */
-  long getAcknowledgedCount() {
+  public long getAcknowledgedCount() {
     return getHistory(acknowledgedEpoch).acknowledgedCount;
   }
 
@@ -46,16 +47,16 @@ final class GroupChecker {
     return acknowledgementCount;
   }
 
-  long getConfirmedReadCount() {
+  public long getConfirmedReadCount() {
     return confirmedReadCount;
   }
 
-  long getUnknownOutcomeCount() {
+  public long getUnknownOutcomeCount() {
     return unknownOutcomeCount;
   }
 
   /** Lets the group give up acknowledged commands if it enters {@code historyEpoch}. */
-  void allowLoss(long historyEpoch) {
+  public void allowLoss(long historyEpoch) {
     historiesByFirstEpoch.put(historyEpoch, new History());
   }
 

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * A state machine whose state is a hash of all its commands, plus rows that must agree with it.
  * Like a partition, it batches commands into entries, and sometimes waits for the store in apply.
  */
-final class HashChainMachine implements StateMachine {
+public final class HashChainMachine implements StateMachine {
   private static final byte[] HEAD_KEY = {1};
   private static final byte ROW_PREFIX = 2;
   private static final int ROW_COUNT = 16;
@@ -70,11 +70,11 @@ final class HashChainMachine implements StateMachine {
     replica.getStore().read(view -> view.scan(range, Integer.MAX_VALUE), this::load);
   }
 
-  Replica getReplica() {
+  public Replica getReplica() {
     return replica;
   }
 
-  long getCommandCount() {
+  public long getCommandCount() {
     return commandCount;
   }
 
@@ -86,16 +86,16 @@ final class HashChainMachine implements StateMachine {
     return isLeading;
   }
 
-  void requestFlush() {
+  public void requestFlush() {
     hasRequestedFlush = true;
     replica.requestFlush();
   }
 
-  boolean isFlushing() {
+  public boolean isFlushing() {
     return isFlushing;
   }
 
-  int getStoredFlushCount() {
+  public int getStoredFlushCount() {
     return storedFlushCount;
   }
 
@@ -103,7 +103,7 @@ final class HashChainMachine implements StateMachine {
     isApplyBlocked = isBlocked;
   }
 
-  void setFlushBlocked(boolean isBlocked) {
+  public void setFlushBlocked(boolean isBlocked) {
     isFlushBlocked = isBlocked;
   }
 
@@ -121,12 +121,12 @@ final class HashChainMachine implements StateMachine {
     proposesAtStart = true;
   }
 
-  void write() {
+  public void write() {
     stageCommand();
     proposePending();
   }
 
-  void read() {
+  public void read() {
     proposePending();
     GroupChecker.ReadStart start = checker.startRead();
     long epoch = replica.getHistoryEpoch();

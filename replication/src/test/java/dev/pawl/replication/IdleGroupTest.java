@@ -3,8 +3,8 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.Message.KeepAlive;
-import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.transport.Message.KeepAlive;
+import dev.pawl.replication.transport.Message.TimeoutNow;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

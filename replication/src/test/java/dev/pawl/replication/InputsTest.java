@@ -3,7 +3,8 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.Message.FetchResponse;
+import dev.pawl.replication.quorum.LogPosition;
+import dev.pawl.replication.transport.Message.FetchResponse;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,9 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.replication.log.StoreCut;
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;

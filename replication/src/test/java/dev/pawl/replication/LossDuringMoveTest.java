@@ -3,6 +3,8 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.SettledMembership;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

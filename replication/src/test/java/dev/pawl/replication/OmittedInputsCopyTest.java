@@ -1,9 +1,9 @@
 package dev.pawl.replication;
 
-import static dev.pawl.replication.HistoryCopyTest.createCluster;
-import static dev.pawl.replication.HistoryCopyTest.findDeferredNode;
-import static dev.pawl.replication.HistoryCopyTest.moveWithoutCopy;
 import static dev.pawl.replication.TestCluster.GROUP;
+import static dev.pawl.replication.snapshot.HistoryCopyTest.createCluster;
+import static dev.pawl.replication.snapshot.HistoryCopyTest.findDeferredNode;
+import static dev.pawl.replication.snapshot.HistoryCopyTest.moveWithoutCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.LogEntry;

@@ -5,6 +5,11 @@ import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.Role;
+import dev.pawl.replication.quorum.SettledMembership;
+import dev.pawl.replication.transport.Message;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;

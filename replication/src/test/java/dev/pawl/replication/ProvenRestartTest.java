@@ -3,11 +3,13 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.Message.LineageResponse;
-import dev.pawl.replication.Message.VotePhase;
-import dev.pawl.replication.Message.VoteRequest;
-import dev.pawl.replication.Message.VoteResponse;
 import dev.pawl.replication.TestNetwork.Transit;
+import dev.pawl.replication.quorum.Role;
+import dev.pawl.replication.transport.Message;
+import dev.pawl.replication.transport.Message.LineageResponse;
+import dev.pawl.replication.transport.Message.VotePhase;
+import dev.pawl.replication.transport.Message.VoteRequest;
+import dev.pawl.replication.transport.Message.VoteResponse;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.testing.ExpectedFailure;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.quorum.TakeoverRequest;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,10 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.replication.log.StoreCut;
+import dev.pawl.replication.quorum.LogPosition;
+import dev.pawl.replication.transport.Message;
+import dev.pawl.replication.transport.Message.SnapshotChunk;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.simulated.SimulatedDisk;

@@ -1,5 +1,10 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.quorum.Arbiter;
+import dev.pawl.replication.quorum.CatalogVote;
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.TakeoverRequest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -7,17 +12,17 @@ import java.util.function.IntFunction;
 /**
  * The catalog's votes: a register that never fails, and that each node reads when it is told to.
  */
-final class TestArbiter {
+public final class TestArbiter {
   private final IntFunction<TestPlacement> placements;
   private final Map<Integer, CatalogVote> votesByGroupId = new HashMap<>();
   private long minKnownVersion;
 
-  TestArbiter(IntFunction<TestPlacement> placements) {
+  public TestArbiter(IntFunction<TestPlacement> placements) {
     this.placements = placements;
   }
 
   /** Returns whether the catalog has voted. */
-  boolean castVote(TakeoverRequest request) {
+  public boolean castVote(TakeoverRequest request) {
     boolean isGranted = getArbiter(request.partition(), votesByGroupId).grants(request);
     if (isGranted) {
       votesByGroupId.put(request.partition(), request.toVote());
@@ -26,12 +31,12 @@ final class TestArbiter {
   }
 
   /** Forgets every vote, as an accepted loss of the catalog may. */
-  void loseVotes(long historyEpoch) {
+  public void loseVotes(long historyEpoch) {
     votesByGroupId.clear();
     minKnownVersion = HistoryEpochs.getFirstTerm(historyEpoch);
   }
 
-  void publishTo(TestNode node) {
+  public void publishTo(TestNode node) {
     Map<Integer, CatalogVote> votes = Map.copyOf(votesByGroupId);
     node.getHost().setArbiters(groupId -> getArbiter(groupId, votes));
   }

@@ -2,6 +2,8 @@ package dev.pawl.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.quorum.OperatorOverride;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,20 +15,20 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Replica hosts on a simulated network and simulated disks, all driven by one seed. */
-final class TestCluster {
+public final class TestCluster {
   /** The group of the scripted tests. */
-  static final int GROUP = 1;
+  public static final int GROUP = 1;
 
   /** Small bounds, so that tests reach log reads, flushes and snapshots of many chunks. */
-  static final ReplicationConfig SMALL_CONFIG =
+  public static final ReplicationConfig SMALL_CONFIG =
       new ReplicationConfig(200, 1_000, 2_000, 4_096, 1_024, 2_048, 128 << 20, 5_000);
 
   private static final long WAIT_TIMEOUT_MILLIS = 30_000;
 
-  final ReplicationConfig config;
+  public final ReplicationConfig config;
   final RandomGenerator random;
   final EventQueue events = new EventQueue();
-  final TestNetwork network = new TestNetwork(this);
+  public final TestNetwork network = new TestNetwork(this);
   private final List<TestNode> nodes = new ArrayList<>();
   private final Map<Integer, GroupChecker> checkersByGroupId = new HashMap<>();
   private final Map<Integer, Membership> membershipsByGroupId = new HashMap<>();
@@ -35,19 +37,19 @@ final class TestCluster {
   boolean usesReferences;
 
   /** Whether an old disk is put back without a reboot. */
-  boolean keepsMarkerBesideOldDisk;
+  public boolean keepsMarkerBesideOldDisk;
 
   /** Whether replicas get a settled membership before a poll needs it. */
-  boolean hasCatalog;
+  public boolean hasCatalog;
 
   /** These two apply to the processes that start later. */
-  TestArbiter arbiter;
+  public TestArbiter arbiter;
 
   List<Integer> lateDemotionIds = List.of();
 
   private long lastHistoryEpoch;
 
-  TestCluster(long seed, int nodeCount, ReplicationConfig config) {
+  public TestCluster(long seed, int nodeCount, ReplicationConfig config) {
     this.config = config;
     random = new SplittableRandom(seed);
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
@@ -60,7 +62,7 @@ final class TestCluster {
    * Returns a cluster in which the first {@code voterCount} nodes run {@link #GROUP}, led by node
    * 1.
    */
-  static TestCluster startGroup(int nodeCount, int voterCount) {
+  public static TestCluster startGroup(int nodeCount, int voterCount) {
     TestCluster cluster = new TestCluster(1, nodeCount, SMALL_CONFIG);
     List<TestNode> voters = cluster.nodes.subList(0, voterCount);
     cluster.bootstrap(GROUP, voters);
@@ -73,7 +75,7 @@ final class TestCluster {
   }
 
   /** Like {@link #startGroup}, with a settled placement, without which no voter is demoted. */
-  static TestCluster startPlacedGroup(int nodeCount, int voterCount) {
+  public static TestCluster startPlacedGroup(int nodeCount, int voterCount) {
     TestCluster cluster = startGroup(nodeCount, voterCount);
     List<TestNode> voters = cluster.nodes.subList(0, voterCount);
     List<Integer> voterIds = getIds(voters);
@@ -82,19 +84,19 @@ final class TestCluster {
     return cluster;
   }
 
-  static List<Integer> getIds(List<TestNode> nodes) {
+  public static List<Integer> getIds(List<TestNode> nodes) {
     return nodes.stream().map(node -> node.id).toList();
   }
 
-  List<TestNode> getNodes() {
+  public List<TestNode> getNodes() {
     return nodes;
   }
 
-  TestNode getNode(int nodeId) {
+  public TestNode getNode(int nodeId) {
     return nodes.get(nodeId - 1);
   }
 
-  GroupChecker getChecker(int groupId) {
+  public GroupChecker getChecker(int groupId) {
     return checkersByGroupId.computeIfAbsent(
         groupId, id -> new GroupChecker(id, events::getEpochMillis));
   }
@@ -103,7 +105,7 @@ final class TestCluster {
    * Returns whether a replica has reported {@code voters} alone as committed, for the latest
    * target.
    */
-  boolean hasCommittedVoters(int groupId, List<Integer> voters, long version) {
+  public boolean hasCommittedVoters(int groupId, List<Integer> voters, long version) {
     Membership membership = membershipsByGroupId.get(groupId);
     return membership != null
         && membership.version() == version
@@ -117,16 +119,16 @@ final class TestCluster {
     }
   }
 
-  void bootstrap(int groupId, List<TestNode> voters) {
+  public void bootstrap(int groupId, List<TestNode> voters) {
     voters.forEach(node -> node.getHost().bootstrapGroup(groupId, getIds(voters)));
   }
 
   /** Opens {@link #GROUP} on the new voters, and gives every running replica the target. */
-  void startMove(List<TestNode> voters, long version) {
+  public void startMove(List<TestNode> voters, long version) {
     startMove(voters, List.of(), version);
   }
 
-  void startMove(List<TestNode> voters, List<Integer> learnerIds, long version) {
+  public void startMove(List<TestNode> voters, List<Integer> learnerIds, long version) {
     voters.stream()
         .filter(TestNode::isUp)
         .forEach(node -> node.getHost().joinGroup(GROUP, version));
@@ -136,18 +138,18 @@ final class TestCluster {
             node -> node.getHost().setTargetMembership(GROUP, getIds(voters), learnerIds, version));
   }
 
-  void move(List<TestNode> voters, long version) {
+  public void move(List<TestNode> voters, long version) {
     startMove(voters, version);
     waitUntil("the move is committed", () -> hasCommittedVoters(GROUP, getIds(voters), version));
   }
 
   /** Gives every other node that is up an override that stops its wait for {@code downNodeIds}. */
-  long proceedWithout(Integer... downNodeIds) {
+  public long proceedWithout(Integer... downNodeIds) {
     return applyOverride(List.of(downNodeIds), List.of());
   }
 
   /** Like {@link #proceedWithout}, and gives up the data of {@code nodeIds}, which may be up. */
-  long acceptDataLoss(Integer... nodeIds) {
+  public long acceptDataLoss(Integer... nodeIds) {
     List<Integer> lostIds = List.of(nodeIds);
     return applyOverride(lostIds.stream().filter(id -> !getNode(id).isUp()).toList(), lostIds);
   }
@@ -177,12 +179,12 @@ final class TestCluster {
     return lastHistoryEpoch;
   }
 
-  void runFor(long durationMillis) {
+  public void runFor(long durationMillis) {
     events.runUntil(durationMillis, () -> false);
   }
 
   /** Runs until {@code condition} holds, and returns the simulated milliseconds that it took. */
-  long waitUntil(String description, BooleanSupplier condition) {
+  public long waitUntil(String description, BooleanSupplier condition) {
     long startMillis = events.getNowMillis();
     if (!events.runUntil(WAIT_TIMEOUT_MILLIS, condition)) {
       throw new AssertionError("timed out before " + description + "\n" + describeReplicas());
@@ -190,11 +192,11 @@ final class TestCluster {
     return events.getNowMillis() - startMillis;
   }
 
-  Optional<TestNode> findLeader(int groupId) {
+  public Optional<TestNode> findLeader(int groupId) {
     return nodes.stream().filter(node -> node.isRunning() && node.isLeading(groupId)).findFirst();
   }
 
-  TestNode waitForLeader() {
+  public TestNode waitForLeader() {
     waitUntil("a leader is elected", () -> findLeader(GROUP).isPresent());
     return findLeader(GROUP).orElseThrow();
   }
@@ -202,7 +204,7 @@ final class TestCluster {
   /**
    * Has every running replica that believes it leads, and has capacity, apply {@code operation}.
    */
-  void submit(int groupId, Consumer<HashChainMachine> operation) {
+  public void submit(int groupId, Consumer<HashChainMachine> operation) {
     for (TestNode node : nodes) {
       if (node.isRunning()
           && node.isLeading(groupId)
@@ -214,13 +216,13 @@ final class TestCluster {
   }
 
   /** Writes to {@link #GROUP} every {@code intervalMillis} from now on. */
-  void startLoad(long intervalMillis) {
+  public void startLoad(long intervalMillis) {
     submit(GROUP, HashChainMachine::write);
     events.schedule(intervalMillis * EventQueue.NANOS_PER_MILLI, () -> startLoad(intervalMillis));
   }
 
   /** Writes until {@code count} more commands are acknowledged; returns the milliseconds taken. */
-  long commitCommands(int count) {
+  public long commitCommands(int count) {
     GroupChecker checker = getChecker(GROUP);
     long startMillis = events.getNowMillis();
     long expectedCount = checker.getAcknowledgementCount() + count;
@@ -237,7 +239,7 @@ final class TestCluster {
   /**
    * Returns whether {@code members} are normal, and hold one state with every acknowledged command.
    */
-  boolean hasConverged(int groupId, List<TestNode> members) {
+  public boolean hasConverged(int groupId, List<TestNode> members) {
     long acknowledgedCount = getChecker(groupId).getAcknowledgedCount();
     return members.stream()
             .allMatch(
@@ -248,14 +250,14 @@ final class TestCluster {
   }
 
   /** Heals the network, and demands new commits that reach all of {@code members}. */
-  void healAndConverge(List<TestNode> members) {
+  public void healAndConverge(List<TestNode> members) {
     network.heal();
     commitCommands(3);
     waitUntil("the replicas converge", () -> hasConverged(GROUP, members));
   }
 
   /** Returns the flagged voters for which any replica of the group reports that it waits. */
-  List<Integer> getBlockingFlaggedIds(int groupId) {
+  public List<Integer> getBlockingFlaggedIds(int groupId) {
     return nodes.stream()
         .filter(node -> node.hasGroup(groupId))
         .flatMap(node -> node.getStatus(groupId).blockingFlaggedIds().stream())
@@ -264,7 +266,7 @@ final class TestCluster {
         .toList();
   }
 
-  String describeReplicas() {
+  public String describeReplicas() {
     StringBuilder text = new StringBuilder();
     for (TestNode node : nodes.stream().filter(TestNode::isUp).toList()) {
       for (int groupId : node.getHost().getGroupIds()) {

@@ -1,5 +1,12 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.host.StallStatus;
+import dev.pawl.replication.log.EntryTypes;
+import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.transport.Envelope;
+import dev.pawl.replication.transport.FrameReader;
+import dev.pawl.replication.transport.FrameWriter;
+import dev.pawl.replication.transport.Message;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,23 +17,23 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Carries frames between test nodes, in order unless told to misbehave. */
-final class TestNetwork {
+public final class TestNetwork {
   private static final long MAX_LATENCY_NANOS = 500_000;
   private static final long MAX_STRAY_DELAY_NANOS = 4_000 * EventQueue.NANOS_PER_MILLI;
 
   /** A message on its way to {@code receiverId}. */
-  record Transit(int receiverId, Envelope envelope) {
-    boolean isLink(TestNode sender, TestNode receiver) {
+  public record Transit(int receiverId, Envelope envelope) {
+    public boolean isLink(TestNode sender, TestNode receiver) {
       return envelope.senderId() == sender.id && receiverId == receiver.id;
     }
 
-    boolean isPoll() {
+    public boolean isPoll() {
       return getMessage() instanceof Message.PollRequest
           || getMessage() instanceof Message.PollResponse;
     }
 
     /** Returns whether this appends a membership that satisfies {@code predicate}. */
-    boolean hasMembership(Predicate<Membership> predicate) {
+    public boolean hasMembership(Predicate<Membership> predicate) {
       return getMessage() instanceof Message.Append append
           && append.entries().stream()
               .filter(entry -> entry.type() == EntryTypes.MEMBERSHIP)
@@ -34,11 +41,11 @@ final class TestNetwork {
               .anyMatch(predicate);
     }
 
-    boolean involves(TestNode node) {
+    public boolean involves(TestNode node) {
       return envelope.senderId() == node.id || receiverId == node.id;
     }
 
-    Message getMessage() {
+    public Message getMessage() {
       return envelope.message();
     }
   }
@@ -59,11 +66,11 @@ final class TestNetwork {
     this.cluster = cluster;
   }
 
-  long getFrameCount() {
+  public long getFrameCount() {
     return frameCount;
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 
@@ -73,15 +80,15 @@ final class TestNetwork {
   }
 
   /** Sets whether normal followers get committed entries without inputs, as in release 0.2.0. */
-  void setInputsOmitted(boolean isOmitted) {
+  public void setInputsOmitted(boolean isOmitted) {
     omitsInputs = isOmitted;
   }
 
-  void cutLink(TestNode sender, TestNode receiver) {
+  public void cutLink(TestNode sender, TestNode receiver) {
     cutLinks.add(new Link(sender.id, receiver.id));
   }
 
-  void isolate(TestNode node) {
+  public void isolate(TestNode node) {
     for (TestNode peer : cluster.getNodes()) {
       cutLink(node, peer);
       cutLink(peer, node);
@@ -89,22 +96,22 @@ final class TestNetwork {
   }
 
   /** Keeps back the messages that match {@code filter} from now on, for {@link #deliverHeld}. */
-  void hold(Predicate<Transit> filter) {
+  public void hold(Predicate<Transit> filter) {
     holdFilter = filter;
   }
 
-  boolean isHeld(Predicate<Transit> filter) {
+  public boolean isHeld(Predicate<Transit> filter) {
     return heldMessages.stream().anyMatch(filter);
   }
 
-  void deliverHeld(Predicate<Transit> filter) {
+  public void deliverHeld(Predicate<Transit> filter) {
     for (Transit transit : heldMessages.stream().filter(filter).toList()) {
       deliver(transit.envelope().senderId(), transit.receiverId(), encode(transit.envelope()), 0);
     }
     heldMessages.removeIf(filter);
   }
 
-  void heal() {
+  public void heal() {
     cutLinks.clear();
     holdFilter = null;
     faultProbability = 0;

@@ -1,6 +1,9 @@
 package dev.pawl.replication;
 
 import dev.pawl.protocol.Clock;
+import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.quorum.SettledMembership;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.Storage;
@@ -12,11 +15,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** One simulated process with one event loop, and its disk. */
-final class TestNode implements Clock, ReplicaListener {
+public final class TestNode implements Clock, ReplicaListener {
   private static final long MAX_TURN_DELAY_NANOS = 200_000;
 
-  final int id;
-  final SimulatedDisk disk;
+  public final int id;
+  public final SimulatedDisk disk;
   private final TestCluster cluster;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final Map<Integer, HashChainMachine> machinesByGroupId = new TreeMap<>();
@@ -37,7 +40,7 @@ final class TestNode implements Clock, ReplicaListener {
   }
 
   /** Starts a new boot, which opens the groups that it finds on the disk. */
-  void start() {
+  public void start() {
     storage = disk.createLoopStorage(this::execute);
     host =
         new ReplicaHost(
@@ -59,7 +62,7 @@ final class TestNode implements Clock, ReplicaListener {
   }
 
   /** Cuts the power, which the peers notice only as silence. */
-  void powerOff() {
+  public void powerOff() {
     disk.crash();
     endProcess();
   }
@@ -85,7 +88,7 @@ final class TestNode implements Clock, ReplicaListener {
   }
 
   /** Cuts the power, and closes the process's connections. */
-  void kill() {
+  public void kill() {
     powerOff();
     closeConnections();
   }
@@ -94,17 +97,17 @@ final class TestNode implements Clock, ReplicaListener {
     cluster.getNodes().forEach(peer -> cluster.network.closeConnection(id, peer.id));
   }
 
-  void restart() {
+  public void restart() {
     kill();
     start();
   }
 
-  void restartProcess() {
+  public void restartProcess() {
     killProcess();
     start();
   }
 
-  void restartWithDisk(SimulatedDisk.Copy copy) {
+  public void restartWithDisk(SimulatedDisk.Copy copy) {
     if (cluster.keepsMarkerBesideOldDisk) {
       killProcess();
     } else {
@@ -121,7 +124,7 @@ final class TestNode implements Clock, ReplicaListener {
   }
 
   /** Restarts with an empty disk, and opens the group as a server does for an assigned replica. */
-  void loseDisk(int groupId) {
+  public void loseDisk(int groupId) {
     restartWithEmptyDisk();
     getHost().openGroup(groupId);
   }
@@ -131,7 +134,7 @@ final class TestNode implements Clock, ReplicaListener {
     execute(() -> storage.openLog(groupId).reportMissingEntries(1, 1));
   }
 
-  void setPaused(boolean isPaused) {
+  public void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
     scheduleTurn(0);
   }
@@ -144,11 +147,11 @@ final class TestNode implements Clock, ReplicaListener {
     setPaused(false);
   }
 
-  void setClockSkewMillis(long clockSkewMillis) {
+  public void setClockSkewMillis(long clockSkewMillis) {
     this.clockSkewMillis = clockSkewMillis;
   }
 
-  void setDiskClockSkewMillis(long skewMillis) {
+  public void setDiskClockSkewMillis(long skewMillis) {
     diskClockSkewMillis = skewMillis;
   }
 
@@ -164,37 +167,37 @@ final class TestNode implements Clock, ReplicaListener {
     return isUp() && host.hasGroup(groupId);
   }
 
-  boolean isLeading(int groupId) {
+  public boolean isLeading(int groupId) {
     return hasGroup(groupId)
         && machinesByGroupId.containsKey(groupId)
         && machinesByGroupId.get(groupId).isLeading();
   }
 
-  boolean isNormal(int groupId) {
+  public boolean isNormal(int groupId) {
     return hasGroup(groupId) && !getStatus(groupId).isRecovering();
   }
 
-  ReplicaStatus getStatus(int groupId) {
+  public ReplicaStatus getStatus(int groupId) {
     return host.getStatus(groupId);
   }
 
   /** Returns the host for a call, which a turn follows. */
-  ReplicaHost getHost() {
+  public ReplicaHost getHost() {
     scheduleTurn(0);
     return host;
   }
 
   /** Returns a group's latest state machine, or null. */
-  HashChainMachine getMachine(int groupId) {
+  public HashChainMachine getMachine(int groupId) {
     return machinesByGroupId.get(groupId);
   }
 
-  int getCreatedMachineCount() {
+  public int getCreatedMachineCount() {
     return createdMachineCount;
   }
 
   /** Runs {@code task} in the next turn, unless the node is down. */
-  void execute(Runnable task) {
+  public void execute(Runnable task) {
     if (isUp()) {
       inbox.add(task);
       scheduleTurn(cluster.random.nextLong(MAX_TURN_DELAY_NANOS));
@@ -211,7 +214,7 @@ final class TestNode implements Clock, ReplicaListener {
   }
 
   /** Runs the cluster while it reads an entry of the log or its history; null if there is none. */
-  LogEntry readEntry(int groupId, long index) {
+  public LogEntry readEntry(int groupId, long index) {
     AtomicReference<LogEntry> result = new AtomicReference<>();
     AtomicBoolean isDone = new AtomicBoolean();
     GroupLog.HistoryVisitor visitor =

@@ -1,9 +1,11 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.host.ReplicaHost;
 import java.util.List;
 
 /** The catalog's view of one group, which each node applies with its own delay. */
-record TestPlacement(int groupId, List<Integer> voters, List<Integer> targetVoters, long version) {
+public record TestPlacement(
+    int groupId, List<Integer> voters, List<Integer> targetVoters, long version) {
   boolean isMoving() {
     return !voters.equals(targetVoters);
   }
@@ -22,7 +24,7 @@ record TestPlacement(int groupId, List<Integer> voters, List<Integer> targetVote
   }
 
   /** Makes the calls that a server makes for this placement. */
-  void applyTo(TestNode node, List<Integer> allNodeIds, boolean isKnownToHaveStarted) {
+  public void applyTo(TestNode node, List<Integer> allNodeIds, boolean isKnownToHaveStarted) {
     ReplicaHost host = node.getHost();
     if (!includes(node.id)) {
       if (host.hasGroup(groupId)) {

@@ -6,11 +6,11 @@ import dev.pawl.storage.simulated.SimulatedDisk;
 import java.nio.file.Path;
 
 /** Injects damage into the WAL of a stopped node. */
-final class WalDamage {
+public final class WalDamage {
   private WalDamage() {}
 
   /** Flips a bit in the newest segment that contains {@code payload}. */
-  static void flipBitInPayload(SimulatedDisk disk, byte[] payload) {
+  public static void flipBitInPayload(SimulatedDisk disk, byte[] payload) {
     for (Path path : disk.listFiles(SimulatedDisk.DIRECTORY.resolve("data/wal")).reversed()) {
       int offset =
           new String(disk.readFile(path), ISO_8859_1).indexOf(new String(payload, ISO_8859_1));

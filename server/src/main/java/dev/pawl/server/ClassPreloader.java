@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.engine.Engine;
 import dev.pawl.protocol.Frames;
-import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.core.Node;
 import dev.pawl.server.transport.Transport;

@@ -2,11 +2,11 @@ package dev.pawl.server;
 
 import static dev.pawl.server.config.Resources.MIB;
 
-import dev.pawl.engine.EngineConfig;
-import dev.pawl.engine.leader.LoopServices;
-import dev.pawl.engine.state.MemoryBudget;
-import dev.pawl.engine.state.NodeMemory;
-import dev.pawl.engine.state.QueueBudget;
+import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.state.memory.MemoryBudget;
+import dev.pawl.engine.state.memory.NodeMemory;
+import dev.pawl.engine.state.memory.QueueBudget;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Pool;
 import dev.pawl.server.config.OpenFiles;

@@ -3,7 +3,7 @@ package dev.pawl.server;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.node.IdentityStore;
-import dev.pawl.engine.EngineConfig;
+import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Incarnation;

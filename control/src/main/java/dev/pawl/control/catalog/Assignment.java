@@ -1,8 +1,8 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.replication.Membership;
 import dev.pawl.replication.ReplicaStatus;
-import dev.pawl.replication.SettledMembership;
+import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.quorum.SettledMembership;
 import java.util.List;
 import java.util.stream.Stream;
 

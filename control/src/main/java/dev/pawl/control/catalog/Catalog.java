@@ -36,7 +36,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
-import dev.pawl.replication.CatalogVote;
+import dev.pawl.replication.quorum.CatalogVote;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

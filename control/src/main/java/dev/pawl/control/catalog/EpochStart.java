@@ -5,7 +5,7 @@ import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.IncarnationsRow;
 import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Incarnation;
-import dev.pawl.replication.HistoryEpochs;
+import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;

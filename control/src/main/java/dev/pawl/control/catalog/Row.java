@@ -16,7 +16,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
-import dev.pawl.replication.CatalogVote;
+import dev.pawl.replication.quorum.CatalogVote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.protocol.NodeRequest.AwaitCatalog;
 import dev.pawl.protocol.NodeSpec;
-import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.host.ReplicaHost;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;

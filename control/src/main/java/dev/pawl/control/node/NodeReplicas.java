@@ -1,7 +1,7 @@
 package dev.pawl.control.node;
 
-import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.host.ReplicaHost;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;

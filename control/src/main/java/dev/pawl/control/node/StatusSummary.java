@@ -8,7 +8,7 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.replication.Replica;
-import dev.pawl.replication.SettledMembership;
+import dev.pawl.replication.quorum.SettledMembership;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;

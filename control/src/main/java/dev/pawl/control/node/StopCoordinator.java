@@ -1,7 +1,7 @@
 package dev.pawl.control.node;
 
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.host.ReplicaHost;
 
 /** Prepares every loop's replicas for a planned stop, from the control loop. */
 public final class StopCoordinator {

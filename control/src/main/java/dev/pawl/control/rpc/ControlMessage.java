@@ -2,8 +2,8 @@ package dev.pawl.control.rpc;
 
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus.DiskMark;
-import dev.pawl.replication.SettledMembership;
-import dev.pawl.replication.TakeoverRequest;
+import dev.pawl.replication.quorum.SettledMembership;
+import dev.pawl.replication.quorum.TakeoverRequest;
 import java.util.List;
 
 /** A message between the control loops of two nodes. Any may be lost, repeated or reordered. */

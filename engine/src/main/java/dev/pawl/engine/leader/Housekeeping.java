@@ -1,8 +1,13 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.RecordType;
-import dev.pawl.engine.state.Resource;
+import dev.pawl.engine.outputs.Subscriptions;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.GuestLogs;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.StreamState;
+import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.Request.Done;
@@ -13,7 +18,7 @@ import java.util.List;
 import org.agrona.collections.IntArrayList;
 
 /** Follows the catalog: confirms its revisions, and drops what it no longer defines or needs. */
-final class Housekeeping {
+public final class Housekeeping {
   private record AwaitedRevision(Call call, long revision) {}
 
   private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
@@ -130,7 +135,7 @@ final class Housekeeping {
   }
 
   /** Drops what the catalog no longer defines of one stream. The catalog must be current. */
-  void dropUndefined(StreamState held) {
+  public void dropUndefined(StreamState held) {
     if (!isDefined(held.getId())) {
       leader.log().append(RecordType.DROP_STREAM, held, 0, leader.log().readErasureMillis());
       return;

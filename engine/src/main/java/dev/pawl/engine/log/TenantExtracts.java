@@ -2,7 +2,7 @@ package dev.pawl.engine.log;
 
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.storage.HistorySplitter;
 import java.util.Map;
 import java.util.TreeMap;

@@ -4,6 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.instances.InstanceRows;
+import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.engine.state.rows.Table;
+import dev.pawl.engine.state.sources.SequenceRows;
+import dev.pawl.engine.state.sources.SourceGaps;
+import dev.pawl.engine.state.sources.SourceMarks;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.BackupItem.SavedInstance;

@@ -2,7 +2,9 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
-import dev.pawl.engine.state.RowKind.TableLoad;
+import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.RowKind.TableLoad;
+import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyValue;

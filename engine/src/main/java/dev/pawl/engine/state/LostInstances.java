@@ -6,6 +6,7 @@ import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.StreamDefinition;
 import java.net.URLEncoder;
 import java.util.ArrayList;

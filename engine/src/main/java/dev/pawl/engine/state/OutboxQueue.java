@@ -2,6 +2,7 @@ package dev.pawl.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;

@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.StoredQueues;
+import dev.pawl.engine.state.rows.Table;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,19 @@
 package dev.pawl.engine.state;
 
-import dev.pawl.engine.state.RowKind.TableLoad;
+import dev.pawl.engine.state.instances.InstanceCache;
+import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.engine.state.instances.VersionCounts;
+import dev.pawl.engine.state.instances.VersionLayouts;
+import dev.pawl.engine.state.instances.Wakeups;
+import dev.pawl.engine.state.memory.MemoryBudget;
+import dev.pawl.engine.state.memory.QueueBudget;
+import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.RowKind.TableLoad;
+import dev.pawl.engine.state.rows.StoredQueues;
+import dev.pawl.engine.state.rows.Table;
+import dev.pawl.engine.state.sources.SourceGaps;
+import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.sources.SourceNames;
 import dev.pawl.protocol.FormatVersions;
 import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.WireReader;

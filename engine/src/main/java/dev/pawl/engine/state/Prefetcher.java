@@ -1,5 +1,8 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.state.instances.InstanceTable;
+import dev.pawl.engine.state.sources.SourceMarks;
+
 /**
  * Brings a batch's source marks and instances into the CPU cache before the batch is processed.
  *
@@ -8,7 +11,7 @@ package dev.pawl.engine.state;
  * has no prefetch instruction, so they read a byte of each cache line instead.
  */
 public final class Prefetcher {
-  static final int CACHE_LINE_BYTES = 64;
+  public static final int CACHE_LINE_BYTES = 64;
 
   /** The messages of one prefetch. More would push the first ones out of the CPU cache. */
   public static final int MESSAGE_COUNT = 64;

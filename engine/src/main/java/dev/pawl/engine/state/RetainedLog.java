@@ -7,6 +7,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
 import dev.pawl.engine.state.RetainedBodies.OutputBody;
+import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.memory.ResourceUsage;
+import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.StoredQueue;
+import dev.pawl.engine.state.rows.StoredQueues;
+import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.KeyValue;

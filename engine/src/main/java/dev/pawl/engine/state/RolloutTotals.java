@@ -1,5 +1,7 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.protocol.WireReader;

@@ -1,5 +1,6 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.state.memory.ResourceUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,7 @@ public final class StreamState {
   private final int id;
   private final int tenantId;
   private final ResourceUsage usage;
-  final List<Integer> moduleIds = new ArrayList<>(1);
+  public final List<Integer> moduleIds = new ArrayList<>(1);
   final Map<Integer, Long> cursorsBySubscriptionId = new TreeMap<>();
 
   /** The last output that was dropped because no subscription needed it. */

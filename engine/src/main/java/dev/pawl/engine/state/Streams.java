@@ -1,5 +1,11 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.state.instances.VersionCounts;
+import dev.pawl.engine.state.instances.VersionLayouts;
+import dev.pawl.engine.state.memory.ResourceUsage;
+import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.Table;
+import dev.pawl.engine.state.sources.SequenceRows;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -79,12 +85,12 @@ public final class Streams implements RowKind {
     return usagesByModuleId.getOrDefault(moduleId, NO_USAGE).lastCreationPosition;
   }
 
-  boolean hasModule(int moduleId) {
+  public boolean hasModule(int moduleId) {
     return usagesByModuleId.containsKey(moduleId);
   }
 
   /** Returns a stream that a record is about to change. */
-  StreamState edit(int tenantId, int streamId) {
+  public StreamState edit(int tenantId, int streamId) {
     StreamState stream = edit(getOrCreate(tenantId, streamId));
     // A catalog that has lost its last changes may define a dropped stream again.
     stream.isDropped = false;
@@ -110,7 +116,7 @@ public final class Streams implements RowKind {
     return stream;
   }
 
-  ResourceUsage getModuleUsage(StreamState stream, int moduleId) {
+  public ResourceUsage getModuleUsage(StreamState stream, int moduleId) {
     ResourceUsage usage = usagesByModuleId.get(moduleId);
     if (usage == null) {
       usage = new ResourceUsage(stream.getUsage());

@@ -1,5 +1,7 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedTotals;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;

@@ -1,7 +1,7 @@
 package dev.pawl.server.core;
 
-import dev.pawl.engine.ForwardFrames;
-import dev.pawl.engine.ForwardSession;
+import dev.pawl.engine.forwarding.ForwardFrames;
+import dev.pawl.engine.forwarding.ForwardSession;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Frames;

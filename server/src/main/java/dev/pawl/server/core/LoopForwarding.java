@@ -1,8 +1,8 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
-import dev.pawl.engine.ForwardTransport;
-import dev.pawl.replication.PeerTransport;
+import dev.pawl.engine.forwarding.ForwardTransport;
+import dev.pawl.replication.transport.PeerTransport;
 import java.util.List;
 import java.util.function.Consumer;
 

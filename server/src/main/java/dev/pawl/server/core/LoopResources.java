@@ -1,6 +1,6 @@
 package dev.pawl.server.core;
 
-import dev.pawl.replication.PeerTransport;
+import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.storage.Storage;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;

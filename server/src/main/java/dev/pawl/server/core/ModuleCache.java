@@ -8,7 +8,7 @@ import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.ModuleValidator;
 import dev.pawl.control.service.TenantExecutor;
-import dev.pawl.engine.ModuleProvider;
+import dev.pawl.engine.runtime.ModuleProvider;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;

@@ -1,7 +1,7 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.node.PeerDirectory;
-import dev.pawl.engine.EngineConfig;
+import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;

@@ -9,8 +9,8 @@ import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
-import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.host.ReplicaHost;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -4,7 +4,7 @@ import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
-import dev.pawl.replication.PeerTransport;
+import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;

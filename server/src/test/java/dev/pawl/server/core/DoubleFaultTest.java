@@ -7,7 +7,7 @@ import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.replication.ReplicaStatus;
-import dev.pawl.replication.Role;
+import dev.pawl.replication.quorum.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -16,7 +16,7 @@ import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
-import dev.pawl.replication.Role;
+import dev.pawl.replication.quorum.Role;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

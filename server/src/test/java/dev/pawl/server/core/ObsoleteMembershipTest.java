@@ -12,7 +12,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
-import dev.pawl.replication.Role;
+import dev.pawl.replication.quorum.Role;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.Map;

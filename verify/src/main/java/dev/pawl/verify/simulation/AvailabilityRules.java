@@ -2,9 +2,9 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.protocol.Frames;
-import dev.pawl.replication.CatalogVote;
-import dev.pawl.replication.Membership;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.quorum.CatalogVote;
+import dev.pawl.replication.quorum.Membership;
 import dev.pawl.storage.GroupLog;
 import java.util.Comparator;
 import java.util.HashSet;

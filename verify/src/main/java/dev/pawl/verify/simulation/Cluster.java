@@ -2,7 +2,7 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.Frames;
 import dev.pawl.replication.ReplicaStatus;
-import dev.pawl.replication.Role;
+import dev.pawl.replication.quorum.Role;
 import dev.pawl.storage.GroupLog;
 import java.util.ArrayList;
 import java.util.HashMap;

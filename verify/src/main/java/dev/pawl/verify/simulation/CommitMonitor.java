@@ -1,7 +1,7 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.replication.HistoryEpochs;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.storage.GroupLog;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.engine.state.Resource;
+import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;

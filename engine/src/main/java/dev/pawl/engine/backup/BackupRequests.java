@@ -1,0 +1,120 @@
+package dev.pawl.engine.backup;
+
+import dev.pawl.engine.forwarding.Forwarder;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.CutHolder;
+import dev.pawl.protocol.PartitionRequest.Pause;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes a partition's cut while its forwarding is paused. The pause is not logged: a backup counts
+ * only if the same term of leadership that paused confirms the resumption.
+ */
+public final class BackupRequests {
+  private static final long MAX_PAUSE_NANOS = 30_000_000_000L;
+  private static final Failure INTERRUPTED =
+      Failure.of(
+          ErrorCode.NOT_FOUND,
+          "a partition has lost its part of the backup, by a change of leader, a timeout or another backup");
+
+  private enum Phase {
+    NONE,
+    PAUSED,
+    CUTTING,
+    CUT,
+    RESUMED
+  }
+
+  private final LeaderContext leader;
+  private final Forwarder forwarder;
+  private final BackupCut cut;
+  private final List<Call> callsAwaitingCut = new ArrayList<>();
+  private Phase phase = Phase.NONE;
+  private long backupId;
+  private Pause pause = new Pause(0);
+  private long pauseDeadlineNanos;
+
+  public BackupRequests(LeaderContext leader, Forwarder forwarder, BackupCut cut) {
+    this.leader = leader;
+    this.forwarder = forwarder;
+    this.cut = cut;
+  }
+
+  public static PawlException createInterruptedError() {
+    return INTERRUPTED.toException();
+  }
+
+  public void pauseForwarding(Call call, long newBackupId) {
+    if (newBackupId != backupId) {
+      abort();
+      backupId = newBackupId;
+      phase = Phase.PAUSED;
+      pauseDeadlineNanos = leader.loop().scheduler().getNowNanos() + MAX_PAUSE_NANOS;
+      forwarder.setPaused(true);
+      leader.log().propose();
+      pause = new Pause(leader.replica().getAppliedIndex());
+    }
+    call.replyAfterConfirmation(pause);
+  }
+
+  public void takeCut(Call call, long requestedId, Pause expectedPause) {
+    if (requestedId != backupId || !pause.equals(expectedPause) || phase == Phase.NONE) {
+      throw createInterruptedError();
+    }
+    callsAwaitingCut.add(call);
+    if (phase == Phase.PAUSED) {
+      phase = Phase.CUTTING;
+      cut.request(requestedId, () -> onCutTaken(requestedId));
+    } else if (phase != Phase.CUTTING) {
+      answerWaitingCalls();
+    }
+  }
+
+  private void onCutTaken(long takenId) {
+    if (takenId == backupId && phase == Phase.CUTTING) {
+      phase = Phase.CUT;
+      answerWaitingCalls();
+    }
+  }
+
+  private void answerWaitingCalls() {
+    CutHolder holder =
+        new CutHolder(
+            leader.replica().getLeaderId(),
+            leader.state().getUnusedEpoch(),
+            leader.state().getTimeMillis());
+    callsAwaitingCut.forEach(call -> call.replyAfterCommit(holder));
+    callsAwaitingCut.clear();
+  }
+
+  public void resumeForwarding(Call call, long requestedId) {
+    if (requestedId != backupId) {
+      throw createInterruptedError();
+    } else if (phase != Phase.CUT && phase != Phase.RESUMED) {
+      abort();
+      throw createInterruptedError();
+    }
+    phase = Phase.RESUMED;
+    forwarder.setPaused(false);
+    call.replyAfterConfirmation(new Done());
+  }
+
+  public void endPauseIfDue() {
+    if (forwarder.isPaused() && leader.loop().scheduler().getNowNanos() > pauseDeadlineNanos) {
+      abort();
+    }
+  }
+
+  private void abort() {
+    phase = Phase.NONE;
+    forwarder.setPaused(false);
+    callsAwaitingCut.forEach(call -> call.fail(INTERRUPTED));
+    callsAwaitingCut.clear();
+  }
+}

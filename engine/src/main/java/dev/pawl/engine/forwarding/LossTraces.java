@@ -1,0 +1,106 @@
+package dev.pawl.engine.forwarding;
+
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.StreamDirectory;
+import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionLoss;
+import dev.pawl.protocol.PartitionRequest.LossReport;
+import dev.pawl.protocol.PartitionRequest.Pipeline;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sources;
+import java.util.List;
+
+/**
+ * Keeps and finds the traces that another partition's lost entries leave in this one.
+ *
+ * <p>A destination's mark holds the position at which the sender logged its last message, and the
+ * sender's receipt holds the position at which the destination applied it. So if only one of the
+ * two loses a message, the other has a position that the first has skipped. A partition exchanges
+ * no messages until the catalog has had all others searched, since that would overwrite the traces.
+ */
+public final class LossTraces {
+  private static final int PIPELINE_BYTES = 32;
+
+  private final LeaderContext leader;
+  private final StorageQuotas quotas;
+  private final StreamDirectory directory;
+  private final SourceMarks marks;
+
+  public LossTraces(LeaderContext leader, StorageQuotas quotas) {
+    this.leader = leader;
+    this.quotas = quotas;
+    directory = leader.loop().directory();
+    marks = leader.state().getMarks();
+  }
+
+  /** Returns whether this partition may exchange forwarded messages. */
+  boolean isChecked() {
+    return leader.getLossStage() == PartitionLoss.Stage.CHECKED;
+  }
+
+  /** Throws {@link ErrorCode#UNAVAILABLE} unless {@link #isChecked}. */
+  public void requireChecked() {
+    if (!isChecked()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "partition %d may have lost data, and its pipelines are not checked yet; see 'pawl cluster status'"
+              .formatted(leader.partitionId()));
+    }
+  }
+
+  /** Logs that the destination of {@code queue} has applied its messages by {@code position}. */
+  void logReceipt(OutboxQueue queue, long position) {
+    int streamId = queue.getId().streamId();
+    ActiveStream stream = directory.find(streamId);
+    if (stream == null || !directory.getDefinitions().isEnabled(ClusterFeature.INCARNATIONS)) {
+      return;
+    }
+    long receiptId =
+        ForwardFrames.getReceiptId(
+            queue.getId().destinationStreamId(), queue.getId().destinationPartition());
+    if (marks.getForwardedSequence(streamId, receiptId) == Sources.NO_SEQUENCE
+        && quotas.checkNewForwardMark(stream.tenant()) != null) {
+      // The messages are applied, so they cannot be refused. Any loss now holds their stream.
+      receiptId = ForwardFrames.getReceiptId(streamId, ForwardFrames.ANY_PARTITION);
+    }
+    if (marks.getForwardedSequence(streamId, receiptId) < position) {
+      leader
+          .log()
+          .append(RecordType.FORWARD_MARK, queue.getTenantId(), streamId, receiptId, position);
+    }
+  }
+
+  public void checkLosses(Call call, long revision) {
+    directory.requireRevision(revision);
+    if (leader.state().getRevision() < revision) {
+      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+    }
+    List<PartitionLoss> losses = directory.getDefinitions().getLosses();
+    List<Pipeline> pipelines = List.of();
+    List<Pipeline> brokenPipelines = List.of();
+    if (!losses.stream().allMatch(PartitionLoss::isChecked)) {
+      pipelines = marks.listPipelines((_, _) -> true);
+      brokenPipelines =
+          marks.listPipelines(
+              (partition, position) ->
+                  partition == ForwardFrames.ANY_PARTITION
+                      || (!losses.get(partition - 1).isChecked()
+                          && losses.get(partition - 1).isLost(position)));
+    }
+    call.reserveReply((long) PIPELINE_BYTES * (pipelines.size() + brokenPipelines.size()));
+    long knownEpoch = losses.isEmpty() ? 0 : losses.get(leader.partitionId() - 1).historyEpoch();
+    call.replyAfterConfirmation(
+        new LossReport(
+            leader.replica().getHistoryEpoch(),
+            leader.state().listPositionsLostAfter(knownEpoch),
+            pipelines,
+            brokenPipelines));
+  }
+}

@@ -1,0 +1,230 @@
+package dev.pawl.engine.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.instances.InstanceRequests;
+import dev.pawl.engine.instances.InstanceScan;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.ActiveModule;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildPage;
+import dev.pawl.protocol.PartitionRequest.RebuildResult;
+import dev.pawl.protocol.PawlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's rebuild in one partition, across its requests. It takes the keys in {@link
+ * RebuildBatch}es. In a step in which a batch has caught up, no message can intervene, so that is
+ * when the copies replace their instances, in key order.
+ */
+final class Rebuild {
+  /** A page ends with the result that brings it to this size. */
+  static final int PAGE_BYTES = 128 << 10;
+
+  private static final int RESULT_OVERHEAD_BYTES = 64;
+  private static final int RESULTS_PER_STEP = 64;
+
+  private final LeaderContext leader;
+  private final StorageQuotas quotas;
+  private final RebuildInstances request;
+  private final List<RebuildResult> results = new ArrayList<>();
+  private RebuildToken token;
+  private RebuildBatch batch;
+  private InstanceScan scan;
+  private boolean hasListedAllKeys;
+  private int pageBytes;
+
+  /** It continues after the last key of {@code token}. */
+  Rebuild(
+      LeaderContext leader, StorageQuotas quotas, RebuildInstances request, RebuildToken token) {
+    this.leader = leader;
+    this.quotas = quotas;
+    this.request = request;
+    this.token = token;
+    startBatch();
+  }
+
+  private void startBatch() {
+    batch = new RebuildBatch(leader, request.config());
+    String lastKey = token.lastKey();
+    scan =
+        new InstanceScan(
+            leader, token.startPosition(), lastKey == null ? null : lastKey.getBytes(UTF_8));
+    hasListedAllKeys = false;
+  }
+
+  /** Takes a step for {@code call}. Returns {@code DONE} once the page is full, or is the last. */
+  Task.Progress runStep(Call call, ActiveStream stream) {
+    ActiveModule module = stream.getModule(request.module());
+    if (module.getId() != token.moduleId() || module.getCurrentVersion() != token.moduleVersion()) {
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "module " + request.module() + " was replaced during the rebuild");
+    } else if (!hasListedAllKeys && batch.hasRoomForKey()) {
+      return request.key() == null ? listNextKey(module) : addOnlyKey(module, request.key());
+    } else if (batch.getCopies().isEmpty() && !isFinished()) {
+      startBatch();
+      return Task.Progress.YIELDED;
+    }
+    Task.Progress progress =
+        isPageComplete() ? Task.Progress.DONE : batch.catchUp(stream.tenant(), module);
+    return progress == Task.Progress.DONE ? addResults(call, stream, module) : progress;
+  }
+
+  private Task.Progress listNextKey(ActiveModule module) {
+    Task.Progress progress =
+        scan.runStep(
+            module.getId(),
+            key -> {
+              batch.addKey(key.decodeText(), module);
+              return Task.Progress.DONE;
+            });
+    hasListedAllKeys = progress == Task.Progress.DONE;
+    return hasListedAllKeys ? Task.Progress.YIELDED : progress;
+  }
+
+  private Task.Progress addOnlyKey(ActiveModule module, String key) {
+    byte[] instance = findInstance(module, Slice.of(key.getBytes(UTF_8)));
+    if (instance == null) {
+      return Task.Progress.BLOCKED;
+    }
+    InstanceRequests.requireExisting(instance, request.module(), key);
+    batch.addKey(key, module);
+    hasListedAllKeys = true;
+    return Task.Progress.YIELDED;
+  }
+
+  private byte @Nullable [] findInstance(ActiveModule module, Slice key) {
+    return leader.state().getInstances().find(module.getId(), key);
+  }
+
+  private Task.Progress addResults(Call call, ActiveStream stream, ActiveModule module) {
+    List<RebuiltInstance> copies = batch.getCopies().stream().limit(RESULTS_PER_STEP).toList();
+    for (RebuiltInstance copy : copies) {
+      if (isPageComplete() || !leader.loop().scheduler().canRun(stream.tenant())) {
+        break;
+      }
+      byte[] instance = findInstance(module, copy.encodeKey());
+      if (instance == null || !leader.canRunCallbacks()) {
+        copies.forEach(next -> findInstance(module, next.encodeKey()));
+        return Task.Progress.BLOCKED;
+      } else if (batch.planDueTimer(copy, module)) {
+        break;
+      }
+      // The store's keys include those of instances that were deleted since the last flush.
+      if (Instances.exists(instance) || request.key() != null) {
+        int sizeBytes = RESULT_OVERHEAD_BYTES + instance.length + copy.getSizeBytes();
+        call.reserveReply(sizeBytes);
+        results.add(replaceInstance(stream, module, copy, instance));
+        pageBytes += sizeBytes;
+        leader.loop().scheduler().chargeCallback(stream.tenant(), 0, copy.getSizeBytes());
+      }
+      batch.removeCopy(copy);
+      token = token.withLastKey(copy.getKey());
+    }
+    return isPageComplete() ? Task.Progress.DONE : Task.Progress.YIELDED;
+  }
+
+  private RebuildResult replaceInstance(
+      ActiveStream stream, ActiveModule module, RebuiltInstance copy, byte[] instance) {
+    Failure failure = findRefusal(stream, copy, instance);
+    if (failure != null) {
+      return new NotRebuilt(
+          copy.getKey(),
+          mayBeReplacedAlready(instance)
+              ? Failure.of(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "an earlier leader may have rebuilt the instance, but now " + failure.message())
+              : failure);
+    }
+    Slice key = copy.encodeKey();
+    Instance before = InstanceRequests.describe(leader, key, instance);
+    if (request.isDryRun()) {
+      // With this etag, the result can be imported in place of the state that it was compared with.
+      return copy.describeResult(before, before.generation(), before.etag());
+    }
+    leader
+        .log()
+        .appendRebuild(
+            stream, module.getId(), key, instance, copy.getVersion(), copy.getInstance());
+    byte[] rebuilt = requireNonNull(leader.state().getInstances().find(module.getId(), key));
+    return copy.describeResult(
+        before,
+        leader.state().getPosition(),
+        InstanceRequests.describe(leader, key, rebuilt).etag());
+  }
+
+  private @Nullable Failure findRefusal(
+      ActiveStream stream, RebuiltInstance copy, byte[] instance) {
+    if (!Instances.exists(instance)) {
+      return Failure.of(
+          ErrorCode.GENERATION_MISMATCH, "the instance was deleted during the rebuild");
+    } else if (!copy.hasTargetVersion(stream.getModule(request.module()))) {
+      // As after a deploy, the whole rebuild ends. The instance still needs one.
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "the rollout of module " + request.module() + " was promoted during the rebuild");
+    }
+    Failure failure = batch.findFailure(copy);
+    if (failure != null) {
+      return failure;
+    }
+    int oldSize = Instances.viewState(instance, new Slice()).getLength();
+    return quotas.checkPut(stream.tenant(), false, copy.getInstance().getState().length > oldSize);
+  }
+
+  /** A leader may have replaced an instance, and lost its leadership before it answered. */
+  private boolean mayBeReplacedAlready(byte[] instance) {
+    return !request.isDryRun()
+        && leader.state().getPublishedGeneration(Instances.ABSENT) > token.startPosition()
+        && Instances.getFirstGeneration(instance) > token.startPosition();
+  }
+
+  private boolean isPageComplete() {
+    return pageBytes >= PAGE_BYTES || isFinished();
+  }
+
+  private boolean isFinished() {
+    return hasListedAllKeys && batch.getCopies().isEmpty() && !batch.isTruncated();
+  }
+
+  boolean hasResults() {
+    return !results.isEmpty();
+  }
+
+  /** Returns the results since the last page. */
+  RebuildPage takePage() {
+    RebuildPage page =
+        new RebuildPage(List.copyOf(results), isFinished() ? Bytes.EMPTY : token.encode());
+    results.clear();
+    pageBytes = 0;
+    return page;
+  }
+
+  /** Returns whether {@code other} differs from this rebuild's requests only in its token. */
+  boolean isRequestedBy(RebuildInstances other) {
+    return other.module().equals(request.module())
+        && Objects.equals(other.key(), request.key())
+        && other.isDryRun() == request.isDryRun()
+        && other.config() == request.config();
+  }
+
+  void onProposed(long index, byte[] entry) {
+    batch.onProposed(index, entry);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.pawl.engine.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.execution.DetachedRunner;
+import dev.pawl.engine.guest.RecordedRouter;
+import dev.pawl.engine.log.HistoryEvent;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Router;
+import dev.pawl.engine.runtime.ActiveModule;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.InvalidModuleException;
+import java.util.LinkedHashMap;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies of instances with consecutive keys, which one pass over the history rebuilds. The live
+ * instances keep running, and the copies follow them until each is removed.
+ */
+final class RebuildBatch {
+  /** Of the copies. If their states outgrow it, the last keys are left to the next batch. */
+  static final int MAX_BYTES = 8 << 20;
+
+  /** Each message that arrives during a rebuild is an event more, so events must be the faster. */
+  private static final int EVENTS_PER_STEP = 4;
+
+  /** Accepts every {@code send}, whose message is then discarded like an output. */
+  private static final Router DISCARDING_ROUTER = new RecordedRouter(Bytes.EMPTY);
+
+  // A batch gives up after this many new events, and this many more for each older one.
+  private static final int MIN_CATCH_UP_EVENT_COUNT = 10_000;
+  private static final int CATCH_UP_EVENTS_PER_OLD_EVENT = 4;
+
+  private final LeaderContext leader;
+  private final RebuildConfig config;
+  private final SequencedMap<String, RebuiltInstance> copiesByKey = new LinkedHashMap<>();
+  private @Nullable PlannedCallback plannedCallback;
+  private @Nullable RebuildHistory history;
+  private long sizeBytes;
+  private boolean isTruncated;
+
+  /** The last entry when the first event since the batch had caught up was taken, or else 0. */
+  private long lastOldIndex;
+
+  private long remainingCatchUpCount;
+
+  private record PlannedCallback(RebuiltInstance copy, Invocation invocation) {}
+
+  RebuildBatch(LeaderContext leader, RebuildConfig config) {
+    this.config = config;
+    this.leader = leader;
+  }
+
+  /** Adds the next key, before the first {@link #catchUp}. */
+  void addKey(String key, ActiveModule module) {
+    RebuiltInstance copy = new RebuiltInstance(key, module, config);
+    copiesByKey.put(key, copy);
+    sizeBytes += copy.getSizeBytes();
+  }
+
+  boolean hasRoomForKey() {
+    return history == null && sizeBytes < MAX_BYTES * 3 / 4;
+  }
+
+  /** Takes a step. Returns {@code DONE} if the copies reflect every record of the leader. */
+  Task.Progress catchUp(Tenant tenant, ActiveModule module) {
+    if (history == null) {
+      history =
+          new RebuildHistory(
+              leader,
+              tenant.getId(),
+              module.getId(),
+              copiesByKey.sequencedKeySet(),
+              this::onSearchEnded);
+    }
+    if (remainingCatchUpCount < 0) {
+      throw new PawlException(
+          ErrorCode.QUOTA_EXCEEDED,
+          "the rebuild cannot catch up in partition %d, because the tenant's new messages use most of its fuel there; send less, or raise fuel-per-second"
+              .formatted(leader.partitionId()));
+    }
+    for (int count = 0;
+        count < EVENTS_PER_STEP && leader.loop().scheduler().canRun(tenant);
+        count++) {
+      if (plannedCallback == null) {
+        truncateToLimit();
+        HistoryEvent event = history.pollEvent();
+        if (event == null && history.isWaiting()) {
+          return Task.Progress.BLOCKED;
+        } else if (event == null) {
+          lastOldIndex = 0;
+          return Task.Progress.DONE;
+        }
+        countEvent(event);
+        addEvent(event, module);
+      }
+      if (plannedCallback != null
+          && runCallback(plannedCallback, tenant, module) == Task.Progress.BLOCKED) {
+        return Task.Progress.BLOCKED;
+      }
+    }
+    return Task.Progress.YIELDED;
+  }
+
+  private void onSearchEnded(StartSearch search) {
+    while (copiesByKey.size() > search.getIncludedKeyCount()) {
+      deferLastKey();
+    }
+    for (RebuiltInstance copy : copiesByKey.values()) {
+      int oldSizeBytes = copy.getSizeBytes();
+      copy.setTrappedTimers(search.getTrappedTimers(copy.getKey()));
+      sizeBytes += copy.getSizeBytes() - oldSizeBytes;
+    }
+  }
+
+  private void countEvent(HistoryEvent event) {
+    if (lastOldIndex == 0) {
+      lastOldIndex = leader.replica().getAppliedIndex();
+      remainingCatchUpCount = MIN_CATCH_UP_EVENT_COUNT;
+    }
+    boolean isOld = event.location().entryIndex() <= lastOldIndex;
+    remainingCatchUpCount += isOld ? CATCH_UP_EVENTS_PER_OLD_EVENT : -1;
+  }
+
+  /** Returns whether a copy that has caught up must first fire a timer, in {@link #catchUp}. */
+  boolean planDueTimer(RebuiltInstance copy, ActiveModule module) {
+    boolean isDue = findFailure(copy) == null && copy.advanceTime(leader.log().readTimeMillis());
+    if (isDue) {
+      planCallback(copy, module, copy.getSizeBytes());
+    }
+    return isDue;
+  }
+
+  /** Continues with a copy that has changed since it had {@code oldSizeBytes}. */
+  private void planCallback(RebuiltInstance copy, ActiveModule module, int oldSizeBytes) {
+    Invocation invocation = copy.pollCallback(module);
+    plannedCallback =
+        invocation == null
+            ? null
+            : new PlannedCallback(copy, invocation.setRouter(DISCARDING_ROUTER));
+    sizeBytes += copy.getSizeBytes() - oldSizeBytes;
+    if (copy.findFailure() != null) {
+      requireNonNull(history).discardKey(copy.getKey());
+    }
+  }
+
+  private void addEvent(HistoryEvent event, ActiveModule module) {
+    RebuiltInstance copy = requireNonNull(copiesByKey.get(event.key()));
+    int oldSizeBytes = copy.getSizeBytes();
+    copy.addEvent(event);
+    planCallback(copy, module, oldSizeBytes);
+  }
+
+  private Task.Progress runCallback(PlannedCallback callback, Tenant tenant, ActiveModule module) {
+    RebuiltInstance copy = callback.copy();
+    int oldSizeBytes = copy.getSizeBytes();
+    GuestModule code;
+    try {
+      code =
+          module.findCodeWithConfig(
+              callback.invocation().getModuleVersion(), copy.getConfigVersion());
+    } catch (InvalidModuleException e) {
+      copy.onInvalidConfig(e);
+      planCallback(copy, module, oldSizeBytes);
+      return Task.Progress.YIELDED;
+    }
+    return new DetachedRunner(leader.loop(), tenant, module)
+        .runCallback(
+            code,
+            copy.getInstance(),
+            callback.invocation(),
+            result -> {
+              if (result.trap() != null) {
+                copy.onTrap(callback.invocation(), result.trap());
+              }
+              planCallback(copy, module, oldSizeBytes);
+            });
+  }
+
+  private void truncateToLimit() {
+    while (sizeBytes > MAX_BYTES) {
+      deferLastKey();
+    }
+  }
+
+  private void deferLastKey() {
+    removeCopy(requireNonNull(copiesByKey.lastEntry()).getValue());
+    isTruncated = true;
+  }
+
+  /** Returns whether keys that were added have been left to the next batch. */
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  /** Returns a view of the remaining copies, in key order. */
+  SequencedCollection<RebuiltInstance> getCopies() {
+    return copiesByKey.sequencedValues();
+  }
+
+  /** Returns why a copy that has caught up may not replace its instance, or null. */
+  @Nullable Failure findFailure(RebuiltInstance copy) {
+    Failure failure = copy.findFailure();
+    return failure != null ? failure : requireNonNull(history).findGap(copy.getKey());
+  }
+
+  void removeCopy(RebuiltInstance copy) {
+    copiesByKey.remove(copy.getKey());
+    requireNonNull(history).discardKey(copy.getKey());
+    sizeBytes -= copy.getSizeBytes();
+  }
+
+  void onProposed(long index, byte[] entry) {
+    if (history != null) {
+      history.onProposed(index, entry);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.pawl.engine.history;
+
+import dev.pawl.engine.instances.InstanceRequests;
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.ActiveModule;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildPage;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.RecordCodec;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a leader's {@link Rebuild}s between their requests. A rebuild advances only while a request
+ * waits for it, and is dropped once its client stops asking. Nothing of it is replicated: a request
+ * for an unknown one starts it again, after the last key that the client has a result for.
+ */
+public final class RebuildRequests {
+  /** A batch, its history's buffers, and two pages. */
+  private static final long REBUILD_BYTES = RebuildBatch.MAX_BYTES + (4 << 20);
+
+  static final long MAX_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record RebuildId(int streamId, long id) {}
+
+  private static final class OpenRebuild {
+    final Rebuild rebuild;
+    final int tenantId;
+    long lastStepNanos;
+
+    // The last answer, which a retry of its request gets again.
+    byte[] answeredToken = Bytes.EMPTY;
+    RebuildPage lastPage;
+
+    OpenRebuild(Rebuild rebuild, int tenantId, byte[] nextToken) {
+      this.rebuild = rebuild;
+      this.tenantId = tenantId;
+      lastPage = new RebuildPage(List.of(), nextToken);
+    }
+  }
+
+  private final LeaderContext leader;
+  private final InstanceRequests instanceRequests;
+  private final StorageQuotas quotas;
+  private final Map<RebuildId, OpenRebuild> rebuildsById = new LinkedHashMap<>();
+
+  public RebuildRequests(
+      LeaderContext leader, InstanceRequests instanceRequests, StorageQuotas quotas) {
+    this.leader = leader;
+    this.instanceRequests = instanceRequests;
+    this.quotas = quotas;
+    leader.log().setProposalListener(this::onProposed);
+  }
+
+  public void rebuildInstances(Call call, ActiveStream target, RebuildInstances request) {
+    if (request.key() != null) {
+      instanceRequests.encodeKey(target, request.key());
+    }
+    if (request.config() == RebuildConfig.RECORDED
+        && !leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.DECLARED_LAYOUTS)) {
+      throw RebuildConfig.createUnsupportedError();
+    }
+    Function<ActiveStream, Task.Progress> step =
+        request.pageToken().length == 0
+            ? stream -> issueToken(call, stream, request)
+            : new PageRequest(call, request)::runStep;
+    leader
+        .waiting()
+        .add(
+            WaitingWork.Kind.REBUILDS, target, new RequestTask(leader, call, target.id(), 0, step));
+  }
+
+  /** The token pins the version, so a delayed request never rebuilds with a later one. */
+  private Task.Progress issueToken(Call call, ActiveStream stream, RebuildInstances request) {
+    ActiveModule module = stream.getModule(request.module(), request.moduleId());
+    RebuildToken token =
+        new RebuildToken(
+            leader.loop().random().nextLong(),
+            module.getId(),
+            module.getCurrentVersion(),
+            leader.state().getPosition(),
+            null);
+    call.replyAfterConfirmation(new RebuildPage(List.of(), token.encode(), request.config()));
+    return Task.Progress.DONE;
+  }
+
+  private void onProposed(byte[] entry, long index) {
+    if (!rebuildsById.isEmpty()) {
+      rebuildsById.values().forEach(open -> open.rebuild.onProposed(index, entry));
+    }
+  }
+
+  public void dropIdleRebuilds() {
+    if (!rebuildsById.isEmpty()) {
+      long nowNanos = leader.loop().scheduler().getNowNanos();
+      rebuildsById.entrySet().stream()
+          .filter(entry -> nowNanos - entry.getValue().lastStepNanos > IDLE_TIMEOUT_NANOS)
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::dropRebuild);
+    }
+  }
+
+  public void close() {
+    List.copyOf(rebuildsById.keySet()).forEach(this::dropRebuild);
+  }
+
+  private void dropRebuild(RebuildId id) {
+    OpenRebuild open = rebuildsById.remove(id);
+    if (open != null) {
+      leader.loop().rebuildPool().release(open.tenantId, REBUILD_BYTES);
+    }
+  }
+
+  /** A request that continues a rebuild. */
+  private final class PageRequest {
+    private final Call call;
+    private final RebuildInstances request;
+    private final RebuildToken token;
+    private final RebuildId id;
+    private long deadlineNanos = Long.MAX_VALUE;
+
+    PageRequest(Call call, RebuildInstances request) {
+      this.call = call;
+      this.request = request;
+      token = RecordCodec.decode(RebuildToken.class, request.pageToken());
+      id = new RebuildId(request.streamId(), token.id());
+    }
+
+    Task.Progress runStep(ActiveStream stream) {
+      long nowNanos = leader.loop().scheduler().getNowNanos();
+      deadlineNanos = Math.min(deadlineNanos, nowNanos + MAX_CALL_NANOS);
+      boolean isDue = nowNanos >= deadlineNanos;
+      OpenRebuild open = findOrOpenRebuild(stream.tenant().getId());
+      if (open == null) {
+        return isDue
+            ? reply(new RebuildPage(List.of(), request.pageToken()))
+            : Task.Progress.BLOCKED;
+      }
+      open.lastStepNanos = nowNanos;
+      if (!Arrays.equals(request.pageToken(), open.lastPage.nextPageToken())) {
+        call.reserveReply(Rebuild.PAGE_BYTES + 2L * Limits.MAX_STATE_BYTES);
+        return reply(open.lastPage);
+      }
+      Task.Progress progress = advanceRebuild(open.rebuild, stream);
+      if (progress != Task.Progress.DONE && !isDue) {
+        return progress;
+      }
+      open.answeredToken = request.pageToken();
+      open.lastPage = open.rebuild.takePage();
+      if (open.lastPage.nextPageToken().length == 0) {
+        dropRebuild(id);
+      }
+      return reply(open.lastPage);
+    }
+
+    /** Returns null while the tenant has no room for another rebuild. */
+    private @Nullable OpenRebuild findOrOpenRebuild(int tenantId) {
+      OpenRebuild open = rebuildsById.get(id);
+      if (open != null && open.rebuild.isRequestedBy(request) && hasRecentToken(open)) {
+        return open;
+      }
+      dropRebuild(id);
+      if (leader.loop().tryAcquireRebuildBytes(tenantId, REBUILD_BYTES)) {
+        Rebuild rebuild = new Rebuild(leader, quotas, request, token);
+        rebuildsById.put(id, new OpenRebuild(rebuild, tenantId, request.pageToken()));
+      }
+      return rebuildsById.get(id);
+    }
+
+    private boolean hasRecentToken(OpenRebuild open) {
+      return Arrays.equals(request.pageToken(), open.lastPage.nextPageToken())
+          || Arrays.equals(request.pageToken(), open.answeredToken);
+    }
+
+    /** A page with results is answered first, so that a failure means that nothing was replaced. */
+    private Task.Progress advanceRebuild(Rebuild rebuild, ActiveStream stream) {
+      try {
+        return rebuild.runStep(call, stream);
+      } catch (PawlException e) {
+        if (rebuild.hasResults()) {
+          return Task.Progress.DONE;
+        } else if (e.getCode() != ErrorCode.UNAVAILABLE) {
+          dropRebuild(id);
+        }
+        throw e;
+      }
+    }
+
+    private Task.Progress reply(RebuildPage page) {
+      call.replyAfterConfirmation(
+          new RebuildPage(page.results(), page.nextPageToken(), request.config()));
+      return Task.Progress.DONE;
+    }
+  }
+}

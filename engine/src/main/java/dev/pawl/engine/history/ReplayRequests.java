@@ -1,0 +1,177 @@
+package dev.pawl.engine.history;
+
+import dev.pawl.engine.instances.InstanceRequests;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.Callback;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/**
+ * Keeps a leader's {@link ReplayRun}s between their requests. A replay advances only while a
+ * request waits for it, and is dropped once its client stops asking. A request for an unknown one
+ * starts it.
+ */
+public final class ReplayRequests {
+  private static final Replay UNFINISHED =
+      new Replay(false, 0, List.of(), Bytes.EMPTY, Bytes.EMPTY, false, 0, /* isUnfinished= */ true);
+
+  private static final class OpenReplay {
+    final ReplayRun run;
+    Call lastCall;
+    long lastStepNanos;
+
+    OpenReplay(ReplayRun run, Call call) {
+      this.run = run;
+      lastCall = call;
+    }
+  }
+
+  private final LeaderContext leader;
+  private final InstanceRequests instanceRequests;
+  private final Map<ReplayInstance, OpenReplay> replaysByRequest = new LinkedHashMap<>();
+
+  public ReplayRequests(LeaderContext leader, InstanceRequests instanceRequests) {
+    this.leader = leader;
+    this.instanceRequests = instanceRequests;
+  }
+
+  public void replayInstance(Call call, ActiveStream target, ReplayInstance request) {
+    instanceRequests.encodeKey(target, request.key());
+    PageRequest page = new PageRequest(call, request);
+    leader
+        .waiting()
+        .add(
+            WaitingWork.Kind.REPLAYS,
+            target,
+            new RequestTask(leader, call, target.id(), 0, page::runStep));
+  }
+
+  /** Also pauses replays, since those of a throttled tenant take no step in which to do so. */
+  public void dropIdleReplays() {
+    if (!replaysByRequest.isEmpty()) {
+      long nowNanos = leader.loop().scheduler().getNowNanos();
+      dropReplays(
+          (request, open) ->
+              !open.lastCall.isUnanswered()
+                  && (!isPaged(request)
+                      || nowNanos - open.lastStepNanos > RebuildRequests.IDLE_TIMEOUT_NANOS));
+      replaysByRequest.values().forEach(open -> open.run.pauseForOtherTenants());
+    }
+  }
+
+  /** Makes the replays of a key start again, so that none shows its history after an erasure. */
+  public void eraseKey(int streamId, String key) {
+    dropReplays((request, _) -> request.streamId() == streamId && request.key().equals(key));
+  }
+
+  public void close() {
+    dropReplays((_, _) -> true);
+  }
+
+  private void dropReplays(BiPredicate<ReplayInstance, OpenReplay> filter) {
+    replaysByRequest.entrySet().stream()
+        .filter(entry -> filter.test(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::dropReplay);
+  }
+
+  private void dropReplay(ReplayInstance request) {
+    OpenReplay open = replaysByRequest.remove(request);
+    if (open != null) {
+      open.run.releaseMemory();
+    }
+  }
+
+  private static boolean isPaged(ReplayInstance request) {
+    return request.replayId() != 0;
+  }
+
+  /** A request that starts or continues a replay. */
+  private final class PageRequest {
+    private final Call call;
+    private final ReplayInstance request;
+    private final long arrivalNanos = leader.loop().scheduler().getNowNanos();
+    private long deadlineNanos = Long.MAX_VALUE;
+
+    PageRequest(Call call, ReplayInstance request) {
+      this.call = call;
+      this.request = request;
+    }
+
+    Task.Progress runStep(ActiveStream stream) {
+      long nowNanos = leader.loop().scheduler().getNowNanos();
+      OpenReplay open = findOrOpenReplay(stream.tenant().getId());
+      open.lastCall = call;
+      open.lastStepNanos = nowNanos;
+      try {
+        if (!open.run.tryAcquireMemory()) {
+          return awaitMemory(open.run, nowNanos);
+        }
+        deadlineNanos = Math.min(deadlineNanos, nowNanos + RebuildRequests.MAX_CALL_NANOS);
+        Task.Progress progress = open.run.runStep(call, stream);
+        if (progress == Task.Progress.DONE) {
+          dropReplay(request);
+        } else if (isPaged(request) && nowNanos >= deadlineNanos) {
+          return replyUnfinished(open.run);
+        }
+        return progress;
+      } catch (PawlException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE) {
+          dropReplay(request);
+        }
+        throw e;
+      }
+    }
+
+    /** Without an id, an earlier call's replay is another one, and would give a stale answer. */
+    private OpenReplay findOrOpenReplay(int tenantId) {
+      OpenReplay open = replaysByRequest.get(request);
+      if (open != null && !isPaged(request) && open.lastCall != call) {
+        dropReplay(request);
+      }
+      return replaysByRequest.computeIfAbsent(
+          request, _ -> new OpenReplay(new ReplayRun(leader, request, tenantId), call));
+    }
+
+    /**
+     * The replay that holds the memory may be behind this one in the queue. The wait counts from
+     * the request's arrival, so that the waits of many requests do not add up.
+     */
+    private Task.Progress awaitMemory(ReplayRun run, long nowNanos) {
+      if (!isPaged(request)) {
+        throw new PawlException(
+            ErrorCode.UNAVAILABLE,
+            "other replays and rebuilds hold the memory that this replay needs");
+      }
+      return nowNanos - arrivalNanos < RebuildRequests.MAX_CALL_NANOS
+          ? Task.Progress.BLOCKED
+          : replyUnfinished(run);
+    }
+
+    private Task.Progress replyUnfinished(ReplayRun run) {
+      if (!run.hasStarted()) {
+        dropReplay(request);
+      }
+      call.replyAfterConfirmation(UNFINISHED);
+      return Task.Progress.DONE;
+    }
+  }
+
+  public static String describeCallback(Callback callback) {
+    return callback.name().toLowerCase(Locale.ROOT);
+  }
+}

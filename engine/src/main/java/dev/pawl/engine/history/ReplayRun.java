@@ -1,0 +1,405 @@
+package dev.pawl.engine.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.engine.execution.DetachedRunner;
+import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.guest.RecordedRouter;
+import dev.pawl.engine.instances.InstanceRequests;
+import dev.pawl.engine.log.EffectComparison;
+import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.engine.runtime.ActiveModule;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.engine.state.memory.NodeMemory;
+import dev.pawl.engine.state.memory.PoolWaiters;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import dev.pawl.protocol.PawlException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes an instance's history again. It starts from nothing if history reaches the instance's
+ * creation, and otherwise from the stored state with each retained checkpoint undone. A full state
+ * cannot be undone, so the oldest one is then the start. It logs nothing, so it takes the instance
+ * as it is stored, with no conversion.
+ *
+ * <p>It acquires the history's memory before it reads. Most histories are short, so it first tries
+ * {@link #SHORT_HISTORY_BYTES}. It never waits for that pool while it holds some of it.
+ *
+ * <p>Its tenant's fuel can make it last for hours. So after a time slice it pauses for other
+ * tenants that need the memory: it keeps only its position, and later reads the history again.
+ */
+final class ReplayRun {
+  static final int MAX_HISTORY_BYTES = 32 << 20;
+
+  private static final int SHORT_HISTORY_BYTES = 1 << 20;
+
+  private static final int HISTORY_GROWTH_FACTOR = 16;
+  private static final long MIN_SLICE_NANOS = 2_000_000_000L;
+
+  /** A slice lasts this many times as long as its read, which bounds the repeated work. */
+  private static final int SLICE_READ_FACTOR = 4;
+
+  /** The stored state, and the copies that a step needs. */
+  private static final long STATE_BYTES = 4L * Limits.MAX_STATE_BYTES;
+
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int MAX_PAUSED_REPLY_BYTES = 32 << 10;
+  private static final int STEP_OVERHEAD_BYTES = 64;
+
+  private final LeaderContext leader;
+  private final ReplayInstance request;
+  private final int tenantId;
+  private int maxHistoryBytes = SHORT_HISTORY_BYTES;
+  private long heldBytes;
+  private boolean isPaused;
+  private long resumeNanos = Long.MIN_VALUE;
+  private @Nullable Attempt attempt;
+
+  ReplayRun(LeaderContext leader, ReplayInstance request, int tenantId) {
+    this.leader = leader;
+    this.request = request;
+    this.tenantId = tenantId;
+  }
+
+  /** Returns whether the replay has the memory that {@link #runStep} needs. */
+  boolean tryAcquireMemory() {
+    if (heldBytes == 0
+        && getNowNanos() >= resumeNanos
+        && leader.loop().tryAcquireRebuildBytes(tenantId, STATE_BYTES + maxHistoryBytes)) {
+      heldBytes = STATE_BYTES + maxHistoryBytes;
+      endPause();
+    }
+    return heldBytes > 0;
+  }
+
+  /** Returns whether a new replay would have to repeat some work of this one. */
+  boolean hasStarted() {
+    return attempt != null || maxHistoryBytes > SHORT_HISTORY_BYTES;
+  }
+
+  void releaseMemory() {
+    attempt = null;
+    setHeldBytes(0);
+    endPause();
+  }
+
+  /** A replay whose tenant has too many paused ones starts again instead. */
+  void pauseForOtherTenants() {
+    NodeMemory memory = leader.loop().memory();
+    if (attempt == null
+        || !attempt.canPause()
+        || !memory.getRebuildWaiters().isOtherTenantWaiting(tenantId, getNowNanos())) {
+      return;
+    }
+    resumeNanos = getNowNanos() + PoolWaiters.WAIT_NANOS;
+    isPaused = memory.getPausedReplayPool().tryAcquire(tenantId, STATE_BYTES);
+    if (isPaused) {
+      attempt.unloadHistory();
+      setHeldBytes(0);
+    } else {
+      releaseMemory();
+    }
+  }
+
+  private void endPause() {
+    if (isPaused) {
+      isPaused = false;
+      leader.loop().memory().getPausedReplayPool().release(tenantId, STATE_BYTES);
+    }
+  }
+
+  private long getNowNanos() {
+    return leader.loop().scheduler().getNowNanos();
+  }
+
+  private void setHeldBytes(long newBytes) {
+    leader.loop().rebuildPool().charge(tenantId, newBytes - heldBytes);
+    heldBytes = newBytes;
+  }
+
+  /** Takes a step. The last one answers {@code call}, and returns {@code DONE}. */
+  Task.Progress runStep(Call call, ActiveStream stream) {
+    if (attempt != null) {
+      return attempt.isReading ? Task.Progress.BLOCKED : attempt.runStep(call, stream);
+    }
+    ActiveModule module = stream.getModule(request.module());
+    byte[] stored =
+        leader.state().getInstances().find(module.getId(), Slice.of(request.key().getBytes(UTF_8)));
+    if (stored == null) {
+      return Task.Progress.BLOCKED;
+    }
+    InstanceRequests.requireExisting(stored, request.module(), request.key());
+    attempt = new Attempt(module.getId(), stored);
+    attempt.readHistory(module);
+    return Task.Progress.YIELDED;
+  }
+
+  /** The replay of one stored state. */
+  private final class Attempt {
+    private final int moduleId;
+    private final long lastIndex;
+    private InstanceHistory history;
+    private final byte[] storedState;
+    private final byte[] storedTimers;
+    private final Deque<ReplayStep> steps = new ArrayDeque<>();
+    private final EffectComparison comparison = new EffectComparison();
+    private DetachedInstance instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
+    private @Nullable Iterator<RecordedCallback> toUndo;
+
+    /** The state at which the replay starts, if the history has it. */
+    private byte @Nullable [] fullState;
+
+    private long stepCount;
+    private int replyBytes;
+    private boolean doAllStepsMatch = true;
+    private boolean isReading;
+    private boolean isCallbackRunning;
+    private boolean isFromCreation;
+    private boolean startsAtRestore;
+    private long skippedCount;
+    private int undoneCount;
+    private long readStartNanos;
+    private long sliceNanos;
+
+    /** A slice starts with its first step, so that each has at least one. */
+    private long sliceEndNanos;
+
+    /** How many checkpoints were left when the history was unloaded, or null if it is loaded. */
+    private @Nullable Integer unloadedCount;
+
+    Attempt(int moduleId, byte[] stored) {
+      this.moduleId = moduleId;
+      history = new InstanceHistory(tenantId, moduleId, request.key(), maxHistoryBytes);
+      storedState = Instances.viewState(stored, new Slice()).toByteArray();
+      storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
+      leader.log().propose();
+      lastIndex = leader.replica().getAppliedIndex();
+    }
+
+    boolean canPause() {
+      return !isReading
+          && !isCallbackRunning
+          && unloadedCount == null
+          && getNowNanos() >= sliceEndNanos;
+    }
+
+    void unloadHistory() {
+      unloadedCount = history.getCheckpoints().size();
+      history = new InstanceHistory(tenantId, moduleId, request.key(), maxHistoryBytes);
+      toUndo = toUndo == null ? null : Collections.emptyIterator();
+      trimSteps(MAX_PAUSED_REPLY_BYTES);
+    }
+
+    void readHistory(ActiveModule module) {
+      isReading = true;
+      readStartNanos = getNowNanos();
+      sliceEndNanos = Long.MAX_VALUE;
+      leader
+          .replica()
+          .readHistory(lastIndex, history, () -> continueAfterRead(() -> fetchInputs(module)));
+    }
+
+    private void fetchInputs(ActiveModule module) {
+      leader
+          .replica()
+          .fetchCommands(
+              history.getPositionsWithoutInputs(),
+              payload -> attempt == this && history.addFetchedEntry(payload),
+              () -> continueAfterRead(() -> finishReading(module)));
+    }
+
+    private void finishReading(ActiveModule module) {
+      history.finish();
+      if (unloadedCount == null) {
+        history.skipExpiredVersions(module::isExpired);
+        instance = history.createFirstInstance();
+        isFromCreation = history.isFromCreation();
+        startsAtRestore = history.startsAtRestore();
+        skippedCount = history.getSkippedCount();
+      } else if (!history.retainNewest(unloadedCount)) {
+        releaseMemory(); // Some of it has expired, so the replay starts again.
+        return;
+      } else if (toUndo != null && stepCount == 0) {
+        toUndo = history.getCheckpoints().descendingIterator();
+        for (int index = 0; index < undoneCount; index++) {
+          toUndo.next();
+        }
+      }
+      unloadedCount = null;
+      sliceNanos = Math.max(MIN_SLICE_NANOS, SLICE_READ_FACTOR * (getNowNanos() - readStartNanos));
+      setHeldBytes(STATE_BYTES + history.getSizeBytes());
+      isReading = false;
+    }
+
+    private void continueAfterRead(Runnable nextStep) {
+      if (attempt != this) {
+        return;
+      } else if (maxHistoryBytes < MAX_HISTORY_BYTES && history.getSizeBytes() >= maxHistoryBytes) {
+        maxHistoryBytes = Math.min(MAX_HISTORY_BYTES, maxHistoryBytes * HISTORY_GROWTH_FACTOR);
+        releaseMemory();
+      } else {
+        nextStep.run();
+      }
+      leader.waiting().wakeBlockedQueues();
+    }
+
+    Task.Progress runStep(Call call, ActiveStream stream) {
+      if (unloadedCount != null) {
+        readHistory(getModule(stream));
+        return Task.Progress.YIELDED;
+      }
+      sliceEndNanos = Math.min(sliceEndNanos, getNowNanos() + sliceNanos);
+      if (history.findDamage() != null) {
+        throw new PawlException(
+            ErrorCode.HISTORY_DAMAGED,
+            "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
+                .formatted(leader.partitionId(), history.findDamage()));
+      }
+      if (!isFromCreation && toUndo == null) {
+        fullState = history.skipThroughFirstFullState();
+        if (history.getCheckpoints().isEmpty() && skippedCount > 0) {
+          throw new PawlException(
+              ErrorCode.HISTORY_EXPIRED,
+              "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback, or its configuration is no longer retained"
+                  .formatted(leader.partitionId()));
+        }
+        if (history.getCheckpoints().isEmpty()) {
+          throw new PawlException(
+              ErrorCode.HISTORY_EXPIRED,
+              "nothing was replayed, because the history on the leader of partition "
+                  + leader.partitionId()
+                  + " has no callback of this instance whose earlier state is known; history-hours and history-mib limit it");
+        }
+        instance = new DetachedInstance(fullState == null ? storedState : fullState, storedTimers);
+        toUndo = history.getCheckpoints().descendingIterator();
+      }
+      if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
+        RecordedCallback undone = toUndo.next();
+        undoneCount++;
+        if (!undone.isMergedWithNext()) {
+          instance.undo(undone.effects(), /* keepsState= */ fullState != null);
+        }
+        leader
+            .loop()
+            .scheduler()
+            .chargeFuel(stream.tenant(), instance.getState().length / Long.BYTES);
+        return Task.Progress.YIELDED;
+      }
+      RecordedCallback next = history.getCheckpoints().peek();
+      if (next != null) {
+        return redo(stream, next);
+      }
+      boolean isMatch =
+          doAllStepsMatch
+              && Arrays.equals(instance.getState(), storedState)
+              && instance.getTimers().equals(Timers.toList(Slice.of(storedTimers)));
+      call.reserveReply((long) replyBytes + instance.getState().length + storedState.length);
+      call.replyAfterConfirmation(
+          new Replay(
+              isFromCreation && !startsAtRestore,
+              stepCount,
+              List.copyOf(steps),
+              instance.getState(),
+              storedState,
+              isMatch,
+              skippedCount,
+              /* isUnfinished= */ false));
+      return Task.Progress.DONE;
+    }
+
+    private ActiveModule getModule(ActiveStream stream) {
+      ActiveModule module = stream.findModule(moduleId);
+      if (module == null) {
+        throw new PawlException(
+            ErrorCode.NOT_FOUND, "the module was reset or removed during the replay");
+      }
+      return module;
+    }
+
+    private Task.Progress redo(ActiveStream stream, RecordedCallback recorded) {
+      ActiveModule module = getModule(stream);
+      Invocation invocation =
+          recorded.invocation().setRouter(new RecordedRouter(recorded.effects()));
+      if (module.isExpired(invocation.getModuleVersion())) {
+        throw new PawlException(
+            ErrorCode.HISTORY_EXPIRED,
+            "the configuration of version "
+                + invocation.getModuleVersion()
+                + " was dropped during the replay");
+      }
+      isCallbackRunning = true;
+      Task.Progress progress =
+          new DetachedRunner(leader.loop(), stream.tenant(), module)
+              .runCallback(
+                  instance,
+                  invocation,
+                  result -> compareStep(history.getCheckpoints().removeFirst(), result, module));
+      isCallbackRunning &= progress != Task.Progress.BLOCKED;
+      return progress;
+    }
+
+    private void compareStep(
+        RecordedCallback recorded, DetachedInstance.Result result, ActiveModule module) {
+      isCallbackRunning = false;
+      Invocation invocation = recorded.invocation();
+      // The trap of a lost version has the engine's own text, which differs between releases.
+      boolean isEngineTrap =
+          recorded.isTrapped() && !module.hasVersion(invocation.getModuleVersion());
+      boolean isMatch =
+          recorded.isTrapped() == (result.trap() != null)
+              && comparison.addCallback(
+                  isEngineTrap ? recorded.effects() : result.effects(),
+                  instance.getState(),
+                  recorded.isMergedWithNext() ? null : recorded.effects());
+      doAllStepsMatch &= isMatch;
+      addStep(
+          new ReplayStep(
+              ReplayRequests.describeCallback(invocation.getCallback()),
+              invocation.getArgument(),
+              invocation.getTimeMillis(),
+              invocation.getModuleVersion(),
+              invocation.getInput().toByteArray(),
+              instance.getState().length,
+              result.outputs().size(),
+              result.trap(),
+              isMatch));
+    }
+
+    private void addStep(ReplayStep step) {
+      stepCount++;
+      steps.add(step);
+      replyBytes += getSizeBytes(step);
+      trimSteps(MAX_REPLY_BYTES);
+    }
+
+    private void trimSteps(int maxBytes) {
+      while (replyBytes > maxBytes) {
+        replyBytes -= getSizeBytes(steps.removeFirst());
+      }
+    }
+  }
+
+  private static int getSizeBytes(ReplayStep step) {
+    return STEP_OVERHEAD_BYTES
+        + step.input().length
+        + (step.trap() == null ? 0 : 3 * step.trap().length());
+  }
+}

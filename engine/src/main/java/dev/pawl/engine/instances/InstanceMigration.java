@@ -1,0 +1,100 @@
+package dev.pawl.engine.instances;
+
+import dev.pawl.engine.execution.Callbacks;
+import dev.pawl.engine.execution.UpgradePlan;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.runtime.ActiveModule;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.PartitionRequest.MigrateInstances;
+import dev.pawl.protocol.PartitionRequest.MigrationCounts;
+import dev.pawl.protocol.PartitionRequest.MigrationPage;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Converts one page of a module's instances. Its token is that of an {@link InstanceScan}. */
+public final class InstanceMigration {
+  private static final int FUEL_PER_INSTANCE = 500;
+
+  /** From a page's first instance. It ends expensive conversions before the request times out. */
+  private static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final LeaderContext leader;
+  private final Callbacks callbacks;
+  private final Call call;
+  private final MigrateInstances request;
+  private final InstanceScan scan;
+  private MigrationCounts counts = MigrationCounts.ZERO;
+  private long deadlineNanos = Long.MAX_VALUE;
+
+  /** The layout that the instance in progress had at first, or null between instances. */
+  private @Nullable Integer firstLayout;
+
+  public InstanceMigration(
+      LeaderContext leader, Callbacks callbacks, Call call, MigrateInstances request) {
+    this.leader = leader;
+    this.callbacks = callbacks;
+    this.call = call;
+    this.request = request;
+    scan = new InstanceScan(leader, request.pageToken());
+  }
+
+  public Task.Progress runStep(ActiveStream stream) {
+    ActiveModule module = stream.getModule(request.module(), request.moduleId());
+    boolean isDue = leader.loop().scheduler().getNowNanos() >= deadlineNanos;
+    boolean isNeeded = hasOtherLayout(module);
+    if (firstLayout == null && (!isNeeded || scan.isAtEndOfBatch() || isDue)) {
+      call.replyAfterConfirmation(
+          new MigrationPage(counts, isNeeded ? scan.createToken() : Bytes.EMPTY));
+      return Task.Progress.DONE;
+    }
+    return leader.canRunCallbacks()
+        ? scan.runStep(module.getId(), key -> migrateInstance(stream, module, key))
+        : Task.Progress.BLOCKED;
+  }
+
+  private boolean hasOtherLayout(ActiveModule module) {
+    int layout = module.getDefinition().getCurrentVersion().layout();
+    return leader.state().getVersionCounts().listCounts(module.getId()).stream()
+        .anyMatch(count -> module.getUpgradePlan().getLayout(count.getVersion()) != layout);
+  }
+
+  private Task.Progress migrateInstance(ActiveStream stream, ActiveModule module, Slice key) {
+    leader.loop().scheduler().chargeFuel(stream.tenant(), FUEL_PER_INSTANCE);
+    byte[] instance = leader.state().getInstances().find(module.getId(), key);
+    if (instance == null) {
+      return Task.Progress.BLOCKED;
+    }
+    UpgradePlan plan = module.getUpgradePlan();
+    int targetLayout = plan.getLayout(module.getTargetVersion(key));
+    if (firstLayout == null) {
+      firstLayout = plan.getLayout(Callbacks.getVersion(module, key, instance));
+    }
+    if (firstLayout != targetLayout) {
+      Task.Progress progress = callbacks.prepareRead(stream, module, key);
+      if (progress != Task.Progress.DONE) {
+        return progress;
+      }
+      countResult(module, key, targetLayout);
+    }
+    firstLayout = null;
+    deadlineNanos =
+        Math.min(deadlineNanos, leader.loop().scheduler().getNowNanos() + MAX_PAGE_NANOS);
+    return Task.Progress.DONE;
+  }
+
+  private void countResult(ActiveModule module, Slice key, int targetLayout) {
+    byte[] instance = callbacks.getPrepared(module, key);
+    int version = Callbacks.getVersion(module, key, instance);
+    boolean isConverted = module.getUpgradePlan().getLayout(version) == targetLayout;
+    boolean hasFailed = !isConverted && Instances.getAttemptedVersion(instance) != version;
+    counts =
+        counts.add(
+            new MigrationCounts(
+                isConverted ? 1 : 0, hasFailed ? 1 : 0, isConverted || hasFailed ? 0 : 1));
+  }
+}

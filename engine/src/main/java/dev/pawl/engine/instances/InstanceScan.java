@@ -1,0 +1,115 @@
+package dev.pawl.engine.instances;
+
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits a module's keys in order, one per step of a task. It sees every instance that exists from
+ * the start of the scan until its turn: the keys come from the store, in batches, after a flush
+ * that covers that start. Any later leader resumes it from its token.
+ *
+ * <pre>
+ * token: | position at the start of the scan | last visited key, sized, if there is one |
+ * </pre>
+ */
+public final class InstanceScan {
+  private static final int PREFETCH_KEY_COUNT = 64;
+
+  private final LeaderContext leader;
+  private final long startPosition;
+  private byte @Nullable [] lastKey;
+  private @Nullable List<Slice> batch;
+  private boolean isBatchRequested;
+  private boolean isLastBatch;
+  private int keyIndex;
+
+  /** An empty {@code token} starts a new scan. */
+  InstanceScan(LeaderContext leader, byte[] token) {
+    this.leader = leader;
+    WireReader reader = new WireReader(token);
+    long position = leader.state().getPosition();
+    startPosition = reader.hasRemaining() ? Math.min(reader.readVarint(), position) : position;
+    lastKey = reader.hasRemaining() ? reader.readSized() : null;
+  }
+
+  /** Continues a scan that started at {@code startPosition}, after {@code lastKey} if not null. */
+  public InstanceScan(LeaderContext leader, long startPosition, byte @Nullable [] lastKey) {
+    this.leader = leader;
+    this.startPosition = Math.min(startPosition, leader.state().getPosition());
+    this.lastKey = lastKey;
+  }
+
+  /**
+   * Passes the next key to {@code visitor}, and again in later steps until that returns {@code
+   * DONE}. The key's instance may have been deleted. Returns {@code DONE} once no key is left.
+   */
+  public Task.Progress runStep(int moduleId, Function<Slice, Task.Progress> visitor) {
+    if (isFinished()) {
+      return Task.Progress.DONE;
+    }
+    if (batch == null || isAtEndOfBatch()) {
+      requestBatch(moduleId);
+      return Task.Progress.BLOCKED;
+    }
+    Slice key = batch.get(keyIndex);
+    Task.Progress progress = visitor.apply(key);
+    if (progress == Task.Progress.BLOCKED) {
+      batch.stream()
+          .skip(keyIndex)
+          .limit(PREFETCH_KEY_COUNT)
+          .forEach(next -> leader.state().getInstances().find(moduleId, next));
+    }
+    if (progress != Task.Progress.DONE) {
+      return progress;
+    }
+    lastKey = key.toByteArray();
+    keyIndex++;
+    return Task.Progress.YIELDED;
+  }
+
+  /** Returns whether the scan is finished, or its next step would wait for the store. */
+  boolean isAtEndOfBatch() {
+    return batch != null && keyIndex == batch.size();
+  }
+
+  /** Returns the token that continues after the last visited key; it is empty at the end. */
+  byte[] createToken() {
+    if (isFinished()) {
+      return Bytes.EMPTY;
+    }
+    WireWriter token = new WireWriter().writeVarint(startPosition);
+    return (lastKey == null ? token : token.writeSized(lastKey)).toByteArray();
+  }
+
+  private boolean isFinished() {
+    return isLastBatch && isAtEndOfBatch();
+  }
+
+  private void requestBatch(int moduleId) {
+    if (!leader.state().areKeysStored(moduleId, startPosition)) {
+      leader.replica().requestFlush();
+    } else if (!isBatchRequested) {
+      isBatchRequested = true;
+      leader
+          .state()
+          .getInstances()
+          .readStoredKeys(
+              moduleId,
+              lastKey,
+              storedKeys -> {
+                batch = storedKeys.keys();
+                isLastBatch = storedKeys.isLast();
+                isBatchRequested = false;
+                keyIndex = 0;
+                leader.waiting().wakeBlockedQueues();
+              });
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Administrative reads and writes of instances. */
+@NullMarked
+package dev.pawl.engine.instances;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,591 @@
+package dev.pawl.engine.intake;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.execution.Callbacks;
+import dev.pawl.engine.execution.Execution;
+import dev.pawl.engine.execution.ExecutionRouter;
+import dev.pawl.engine.forwarding.ForwardBatch;
+import dev.pawl.engine.forwarding.ForwardFrames;
+import dev.pawl.engine.forwarding.ForwardSession;
+import dev.pawl.engine.forwarding.Forwarder;
+import dev.pawl.engine.forwarding.OutboxWaits;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.MessageChunk;
+import dev.pawl.engine.runtime.MessageLimits;
+import dev.pawl.engine.runtime.StreamDirectory;
+import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.Prefetcher;
+import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.timers.StreamOutages;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.Sources;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a message from its SEND frame to its outcome: checks, deduplication, callbacks, one record.
+ * A message that cannot run at once is copied to its stream's queue, and the next one goes on.
+ */
+public final class Intake {
+  /**
+   * A new stream reaches the nodes' catalogs one after another. For this long after its arrival, a
+   * message that sends to an unknown stream waits instead of trapping.
+   */
+  private static final long CATALOG_DELAY_NANOS = 500_000_000;
+
+  private static final Failure VOLUME_FULL =
+      Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "a volume that the partition needs is full; 'pawl cluster status' names the node");
+
+  private static final Failure TOO_MANY_QUEUES =
+      Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "the tenant's forwarded messages wait in more queues than memory-mib permits; retry, and check that the streams which it forwards to have modules and room in their quotas");
+
+  private final LeaderContext leader;
+  private final Callbacks callbacks;
+  private final StorageQuotas quotas;
+  private final StreamOutages outages;
+  private final ProgressWatchdog watchdog;
+  private final SourceCheck sourceCheck;
+  private final SequenceCheck sequenceCheck;
+  private final OutboxWaits outboxWaits;
+  private final SourceMarks marks;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final Prefetcher prefetcher;
+  private final MessageChunk chunk;
+  private final MessageCursor arriving = new MessageCursor();
+  private final MessageCursor message = new MessageCursor();
+  private final Slice key = new Slice();
+  private final Slice payload = new Slice();
+
+  private final List<SendBatch> batchesWithOutcomes = new ArrayList<>();
+  private long keyHash;
+
+  /** Whether the current message was applied, and changed nothing that its admission checked. */
+  private boolean isAdmissionValid;
+
+  public Intake(
+      LeaderContext leader,
+      Callbacks callbacks,
+      StorageQuotas quotas,
+      Forwarder forwarder,
+      StreamOutages outages,
+      ProgressWatchdog watchdog) {
+    this.watchdog = watchdog;
+    this.outages = outages;
+    this.leader = leader;
+    this.callbacks = callbacks;
+    this.quotas = quotas;
+    outboxWaits = forwarder.getWaits();
+    sourceCheck = new SourceCheck(leader, quotas);
+    marks = leader.state().getMarks();
+    directory = leader.loop().directory();
+    sequenceCheck = new SequenceCheck(leader.state().getInstances(), directory);
+    prefetcher = new Prefetcher(leader.state());
+    chunk = new MessageChunk(prefetcher, leader.state().getInstances(), directory);
+    scheduler = leader.loop().scheduler();
+  }
+
+  /**
+   * Takes a SEND frame, whose last messages may wait for {@link #runChunk}. If it throws, no
+   * message of the frame is applied.
+   */
+  public void onSend(ClientSession session, byte[] frame) {
+    Principal principal = session.getPrincipal();
+    principal.require(Role.SEND, principal.tenantId());
+    Partitioner partitioner = directory.getDefinitions().getPartitioner();
+    prefetcher.prefetchBytes(frame, frame.length);
+    arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
+    while (arriving.advance()) {
+      checkRouting(partitioner, arriving);
+    }
+    SendBatch batch =
+        session instanceof ForwardSession
+            ? new ForwardBatch(session, frame, leader, outboxWaits)
+            : new SendBatch(session, principal, Frames.getRequestId(frame), leader);
+    arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
+    for (int ordinal = 0; arriving.advance(); ordinal++) {
+      chunk.add(batch, ordinal, arriving);
+      if (chunk.isFull()) {
+        runChunk();
+      }
+    }
+  }
+
+  public boolean hasChunk() {
+    return chunk.getCount() > 0;
+  }
+
+  /** Runs or queues all messages that have arrived. */
+  public void runChunk() {
+    if (!hasChunk()) {
+      return;
+    }
+    @Nullable ActiveStream[] streams = chunk.resolveStreams();
+    for (int index = 0; index < streams.length; ) {
+      ActiveStream stream = streams[index];
+      chunk.openMessage(index, message);
+      advanceMessage();
+      keyHash = chunk.getKeyHash(index);
+      isAdmissionValid = false;
+      onMessage(stream, chunk.getBatch(index), chunk.getOrdinal(index));
+      index++;
+      if (isAdmissionValid && chunk.isSuccessor(index) && leader.canRunCallbacks()) {
+        index = runSuccessors(requireNonNull(stream), index);
+      }
+    }
+    chunk.clear();
+  }
+
+  /**
+   * Runs the {@linkplain MessageChunk#isSuccessor successors} of the current message under its
+   * admission, and moves their source's mark once. No entry is proposed meanwhile.
+   *
+   * @return the index of the first message that has not run
+   */
+  private int runSuccessors(ActiveStream stream, int firstIndex) {
+    LeaderLog log = leader.log();
+    long sequence = message.getSequence();
+    int checksum = message.getChecksum();
+    Execution unlogged = null;
+    int index = firstIndex;
+    for (;
+        chunk.isSuccessor(index) && !log.isFull() && scheduler.canRun(stream.tenant());
+        index++) {
+      advanceMessage();
+      keyHash = chunk.getKeyHash(index);
+      if (isFiltered(stream) || !callbacks.findCurrentInstances(stream, keyHash, key)) {
+        break;
+      }
+      Execution execution = callbacks.startMessage(stream, key, payload, ExecutionRouter.NO_HOPS);
+      if (!execution.isStateOnly()) {
+        unlogged = execution;
+        break;
+      }
+      stream.tenant().chargeMessage(scheduler.getNowNanos());
+      log.appendMessage(stream, keyHash, execution);
+      sequence = message.getSequence();
+      checksum = message.getChecksum();
+    }
+    log.appendMark(stream, message.getSourceId(), sequence, checksum);
+    SendBatch batch = chunk.getBatch(firstIndex);
+    batch.repeatLastOutcome(index - firstIndex);
+    if (unlogged != null) {
+      logOrSuspend(stream, batch, chunk.getOrdinal(index++), null, null, unlogged);
+    }
+    return index;
+  }
+
+  /** Gives {@code failure} to the messages that have not run. */
+  public void failChunk(Failure failure) {
+    for (int index = 0; index < chunk.getCount(); index++) {
+      addOutcome(chunk.getBatch(index), chunk.getOrdinal(index), Outcome.REJECTED, failure);
+    }
+    chunk.clear();
+  }
+
+  private void checkRouting(Partitioner partitioner, MessageCursor message) {
+    int partition =
+        partitioner.getPartition(
+            message.getStreamId(),
+            message.getArray(),
+            message.getKeyOffset(),
+            message.getKeyLength());
+    if (partition != leader.partitionId()) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a key of partition " + partition + " was sent to partition " + leader.partitionId());
+    }
+  }
+
+  private void advanceMessage() {
+    message.advance();
+    key.wrap(message.getArray(), message.getKeyOffset(), message.getKeyLength());
+    payload.wrap(message.getArray(), message.getPayloadOffset(), message.getPayloadLength());
+  }
+
+  private void onMessage(@Nullable ActiveStream stream, SendBatch batch, int ordinal) {
+    if (stream == null || !batch.getPrincipal().canReach(stream.tenant().getId())) {
+      addOutcome(batch, ordinal, Outcome.REJECTED, directory.explainMissing(message.getStreamId()));
+      return;
+    }
+    Failure violation = MessageLimits.check(message, key);
+    if (violation != null) {
+      reject(stream, batch, ordinal, violation);
+    } else if (leader.waiting().hasMessages(stream.id())
+        || !scheduler.canRun(stream.tenant())
+        || decideOutcome(stream, batch, ordinal, null) != Task.Progress.DONE) {
+      requestRows(stream);
+      enqueueMessage(stream, batch, ordinal);
+    }
+  }
+
+  /** Starts to load what the current message needs. */
+  private void requestRows(ActiveStream stream) {
+    callbacks.requestInstances(stream, key);
+    if (message.isSequenced() && !leader.state().getInstances().isComplete()) {
+      sequenceCheck.findRow(message);
+    }
+  }
+
+  private WaitingMessage enqueueMessage(ActiveStream stream, SendBatch batch, int ordinal) {
+    byte[] copy = Arrays.copyOfRange(message.getArray(), message.getStart(), message.getEnd());
+    WaitingMessage task = new WaitingMessage(stream, batch, ordinal, copy, keyHash);
+    leader.waiting().add(WaitingWork.Kind.MESSAGES, stream, task);
+    return task;
+  }
+
+  /**
+   * Gives the current message its outcome or suspends it, unless it has to wait.
+   *
+   * @param task the message's task, if it is in its stream's queue
+   */
+  private Task.Progress decideOutcome(
+      ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
+    if (!leader.canRunCallbacks(stream)) {
+      outages.updateOutage(stream);
+      if (stream.definition().isHeldAfterLoss()) {
+        reject(stream, batch, ordinal, stream.describeHoldAfterLoss());
+        return Task.Progress.DONE;
+      } else if (leader.replica().isOutOfSpace()) {
+        reject(stream, batch, ordinal, VOLUME_FULL);
+        return Task.Progress.DONE;
+      }
+      return Task.Progress.BLOCKED;
+    }
+    Tenant tenant = stream.tenant();
+    byte[] sequenceRow = null;
+    Failure rejection;
+    boolean isDuplicate;
+    if (message.isSequenced()) {
+      sequenceRow = sequenceCheck.findRow(message);
+      if (sequenceRow == null) {
+        return Task.Progress.BLOCKED;
+      }
+      isDuplicate = sequenceCheck.isDuplicate(message, sequenceRow);
+      rejection = isDuplicate ? null : sequenceCheck.checkMessage(leader.log(), stream, message);
+      if (rejection == null && !Instances.exists(sequenceRow)) {
+        rejection = quotas.checkNewSequenceRow(tenant);
+      }
+    } else if (batch.isForwarded()) {
+      long markedSequence = marks.getForwardedSequence(stream.id(), message.getSourceId());
+      isDuplicate = message.getSequence() <= markedSequence;
+      rejection = sourceCheck.checkForwarded(message, tenant, markedSequence);
+    } else {
+      int mark = sourceCheck.findOrOpenMark(message, tenant);
+      rejection = sourceCheck.checkMessage(message, tenant, mark);
+      isDuplicate =
+          rejection == null
+              && mark != SourceMarks.NO_SLOT
+              && message.getSequence() <= marks.getSequence(mark);
+      if (rejection == null && !isDuplicate && isFiltered(stream)) {
+        isDuplicate = true;
+        sourceCheck.moveMark(stream, message);
+      }
+    }
+    if (isDuplicate) {
+      tenant.getMetrics().duplicates().add(1);
+      addOutcome(batch, ordinal, Outcome.DUPLICATE, null);
+      return Task.Progress.DONE;
+    }
+    if (rejection == null) {
+      rejection =
+          stream.modules().length == 0 ? describeMissingModule(stream) : tenant.checkRates();
+    }
+    if (rejection == null) {
+      Task.Progress progress = callbacks.prepareMessage(stream, keyHash, key);
+      if (progress != Task.Progress.DONE) {
+        return progress;
+      }
+      rejection =
+          batch.isForwarded() ? checkForwardedQuotas(stream) : quotas.checkMessage(stream, key);
+    }
+    // A refused forwarded message would block the messages of other keys behind it.
+    if (rejection == null && !batch.isForwarded()) {
+      rejection = quotas.checkRollouts(stream, key);
+    }
+    if (rejection != null) {
+      reject(stream, batch, ordinal, rejection);
+      return Task.Progress.DONE;
+    }
+    return runCallbacks(stream, batch, ordinal, sequenceRow, task);
+  }
+
+  private boolean isFiltered(ActiveStream stream) {
+    return stream.definition().isRestored()
+        && Sources.isNamed(message.getSourceId())
+        && new SourceFilters(leader).isFiltered(message);
+  }
+
+  private @Nullable Failure checkForwardedQuotas(ActiveStream stream) {
+    Failure refusal = quotas.checkForwarded(stream, key);
+    boolean mustWait =
+        message.getChecksum() != ForwardFrames.IN_CYCLE && quotas.isOutboxFull(stream);
+    return refusal == null && mustWait ? ForwardBatch.OUTBOX_FULL : refusal;
+  }
+
+  private int getHopCount(ActiveStream stream, SendBatch batch) {
+    if (!batch.isForwarded()) {
+      return ExecutionRouter.NO_HOPS;
+    }
+    return quotas.isOutboxFull(stream) ? ExecutionRouter.IN_FULL_CYCLE : (int) message.getEpoch();
+  }
+
+  private static Failure describeMissingModule(ActiveStream stream) {
+    String path = stream.definition().tenant() + "/" + stream.definition().name();
+    return Failure.of(
+        ErrorCode.NO_MODULE,
+        "stream %s has no module to apply the message; deploy one with 'pawl module deploy %s/NAME FILE', and send again"
+            .formatted(path, path));
+  }
+
+  /** {@code sequenceRow} is null unless the message is sequenced. */
+  private Task.Progress runCallbacks(
+      ActiveStream stream,
+      SendBatch batch,
+      int ordinal,
+      byte @Nullable [] sequenceRow,
+      @Nullable WaitingMessage task) {
+    leader.log().proposeIfFull();
+    Execution execution = callbacks.startMessage(stream, key, payload, getHopCount(stream, batch));
+    return logOrSuspend(stream, batch, ordinal, sequenceRow, task, execution);
+  }
+
+  private Task.Progress logOrSuspend(
+      ActiveStream stream,
+      SendBatch batch,
+      int ordinal,
+      byte @Nullable [] sequenceRow,
+      @Nullable WaitingMessage task,
+      Execution execution) {
+    if (execution.isFinished() && !mustAwaitCatalog(batch, execution)) {
+      logMessage(stream, batch, ordinal, sequenceRow, execution);
+      return Task.Progress.DONE;
+    }
+    // The message stays first in its queue, from which it runs again if the execution is abandoned.
+    WaitingMessage first = task == null ? enqueueMessage(stream, batch, ordinal) : task;
+    if (execution.isFinished()) {
+      first.incompleteRevision = directory.getRevision();
+      return task == null ? Task.Progress.DONE : Task.Progress.BLOCKED;
+    }
+    callbacks.suspend(
+        stream, execution, () -> first.onExecutionFinished(stream, sequenceRow, execution));
+    leader.waiting().onMessageSuspended(stream.id());
+    return task == null ? Task.Progress.DONE : Task.Progress.YIELDED;
+  }
+
+  private boolean mustAwaitCatalog(SendBatch batch, Execution execution) {
+    return execution.hasMissedStream() && isRecent(batch);
+  }
+
+  private boolean isRecent(SendBatch batch) {
+    return scheduler.getNowNanos() - batch.getArrivalNanos() < CATALOG_DELAY_NANOS;
+  }
+
+  private void logMessage(
+      ActiveStream stream,
+      SendBatch batch,
+      int ordinal,
+      byte @Nullable [] sequenceRow,
+      Execution execution) {
+    if (execution.hasSent()
+        && !quotas.reserveQueues(
+            stream, batch.isForwarded() ? (int) message.getEpoch() : ExecutionRouter.NO_HOPS)) {
+      reject(stream, batch, ordinal, TOO_MANY_QUEUES);
+      return;
+    }
+    stream.tenant().chargeMessage(scheduler.getNowNanos());
+    if (batch.isForwarded()) {
+      leader.log().appendForwardedMessage(stream, message, execution);
+    } else if (sequenceRow == null) {
+      sourceCheck.moveMark(stream, message);
+      leader.log().appendMessage(stream, keyHash, execution);
+      // In a rollout, admission depends on the key.
+      isAdmissionValid = execution.isStateOnly() && !stream.hasRollout();
+    } else {
+      sequenceCheck.logMessage(leader.log(), stream, message, sequenceRow, execution);
+    }
+    watchdog.onMessageApplied();
+    addOutcome(batch, ordinal, Outcome.APPLIED, null);
+  }
+
+  /** A sender retries after these two codes, so the stream's timers must wait for it. */
+  private void reject(ActiveStream stream, SendBatch batch, int ordinal, Failure rejection) {
+    if (rejection.code() == ErrorCode.QUOTA_EXCEEDED || rejection.code() == ErrorCode.UNAVAILABLE) {
+      if (batch.isForwarded()) {
+        outages.onForwardRefusal(stream);
+      } else {
+        outages.onRefusal(stream);
+      }
+    }
+    addRejection(stream.tenant(), batch, ordinal, rejection);
+  }
+
+  private void addRejection(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
+    leader
+        .loop()
+        .metrics()
+        .recordRejection(tenant.getMetrics(), rejection, scheduler.getNowNanos());
+    addOutcome(batch, ordinal, Outcome.REJECTED, rejection);
+  }
+
+  private void addOutcome(
+      SendBatch batch, int ordinal, Outcome outcome, @Nullable Failure rejection) {
+    if (!batch.hasOutcomes()) {
+      batchesWithOutcomes.add(batch);
+    }
+    batch.addOutcome(ordinal, outcome, rejection);
+  }
+
+  /** Drops the references to the last frame, which every leader would otherwise keep in memory. */
+  public void releaseFrame() {
+    arriving.wrap(Bytes.EMPTY, 0, 0);
+    message.wrap(Bytes.EMPTY, 0, 0);
+    key.clear();
+    payload.clear();
+  }
+
+  /** Passes all outcomes so far to the commit gate. */
+  public void releaseOutcomes() {
+    for (SendBatch batch : batchesWithOutcomes) {
+      if (batch.needsConfirmation()) {
+        leader.log().releaseAfterConfirmation(batch.takeReply());
+      } else {
+        leader.log().releaseAfterCommit(batch.takeReply());
+      }
+    }
+    batchesWithOutcomes.clear();
+  }
+
+  private final class WaitingMessage implements Task {
+    private static final int OVERHEAD_BYTES = 96;
+
+    private final Tenant tenant;
+    private final int streamId;
+    private final SendBatch batch;
+    private final int ordinal;
+    private final byte[] encoded;
+    private final long encodedKeyHash;
+    private boolean hasOutcome;
+
+    /** The catalog revision that lacked a stream to which the message's callback sends. */
+    private long incompleteRevision = -1;
+
+    WaitingMessage(
+        ActiveStream stream, SendBatch batch, int ordinal, byte[] encoded, long encodedKeyHash) {
+      this.encodedKeyHash = encodedKeyHash;
+      tenant = stream.tenant();
+      streamId = stream.id();
+      this.batch = batch;
+      this.ordinal = ordinal;
+      this.encoded = encoded;
+    }
+
+    private void makeCurrent() {
+      message.wrap(encoded, 0, encoded.length);
+      advanceMessage();
+      keyHash = encodedKeyHash;
+    }
+
+    /**
+     * While it was suspended, the message may have timed out, or its source may have been fenced.
+     * Its key's sequences may have left memory. Only the tenant's own work, which has waited,
+     * changes those or a mark of forwarded messages.
+     */
+    void onExecutionFinished(
+        ActiveStream stream, byte @Nullable [] sequenceRow, Execution execution) {
+      if (hasOutcome || mustAwaitCatalog(batch, execution)) {
+        incompleteRevision = directory.getRevision();
+        return;
+      }
+      makeCurrent();
+      Failure rejection = null;
+      if (sequenceRow != null) {
+        leader.state().getInstances().restore(sequenceRow);
+        sequenceCheck.computeDigest(message);
+      } else if (!batch.isForwarded()) {
+        int mark = marks.find(stream.id(), message.getSourceId());
+        rejection = sourceCheck.checkMessage(message, tenant, mark);
+      }
+      if (rejection == null) {
+        hasOutcome = true;
+        logMessage(stream, batch, ordinal, sequenceRow, execution);
+      } else {
+        fail(rejection);
+      }
+    }
+
+    @Override
+    public Progress run() {
+      if (hasOutcome) {
+        return Progress.DONE;
+      } else if (incompleteRevision == directory.getRevision() && isRecent(batch)) {
+        return Progress.BLOCKED;
+      }
+      makeCurrent();
+      ActiveStream stream = directory.find(message.getStreamId());
+      if (stream == null) {
+        fail(directory.explainMissing(message.getStreamId()));
+        return Progress.DONE;
+      }
+      return decideOutcome(stream, batch, ordinal, this);
+    }
+
+    @Override
+    public void prefetchInstances() {
+      if (leader.state().getInstances().canExtendLoad()) {
+        makeCurrent();
+        ActiveStream stream = directory.find(message.getStreamId());
+        if (stream != null) {
+          requestRows(stream);
+        }
+      }
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      if (hasOutcome) {
+        return;
+      }
+      hasOutcome = true;
+      ActiveStream stream = directory.find(streamId);
+      if (stream == null) {
+        addRejection(tenant, batch, ordinal, failure);
+        return;
+      }
+      reject(stream, batch, ordinal, failure);
+      if (failure.equals(Tenant.PARTITION_DELAY) && !stream.isHeld()) {
+        watchdog.onMessageTimeout(scheduler.getNowNanos());
+      }
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return encoded.length + OVERHEAD_BYTES;
+    }
+  }
+}

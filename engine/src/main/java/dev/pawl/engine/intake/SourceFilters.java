@@ -1,0 +1,70 @@
+package dev.pawl.engine.intake;
+
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.StreamDirectory;
+import dev.pawl.engine.state.sources.SourceGaps;
+import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.SequenceGap;
+import dev.pawl.protocol.SourceFilter;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamOrigin;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the {@link SourceFilter}s of named sources in restored streams. */
+record SourceFilters(SourceMarks marks, SourceGaps gaps, StreamDirectory directory) {
+  SourceFilters(LeaderContext leader) {
+    this(leader.state().getMarks(), leader.state().getSourceGaps(), leader.loop().directory());
+  }
+
+  /** Returns whether the backup of a restored stream had applied this message. */
+  boolean isFiltered(MessageCursor message) {
+    int streamId = message.getStreamId();
+    long keyHash =
+        getPartitioner()
+            .computeKeyHash(
+                streamId, message.getArray(), message.getKeyOffset(), message.getKeyLength());
+    for (int partitionCount : listEarlierPartitionCounts(streamId)) {
+      int partition = Partitioner.getPartitionAmong(partitionCount, keyHash);
+      long filterId = Sources.getFilterId(message.getSourceId(), partitionCount, partition);
+      int slot = marks.find(streamId, filterId);
+      if (slot != SourceMarks.NO_SLOT
+          && message.getSequence() <= marks.getSequence(slot)
+          && !SequenceGap.isInAny(gaps.listGaps(streamId, filterId), message.getSequence())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  List<SourceFilter> listFilters(int streamId, long sourceId) {
+    List<SourceFilter> filters = new ArrayList<>();
+    for (int partitionCount : listEarlierPartitionCounts(streamId)) {
+      for (int partition = 1; partition <= partitionCount; partition++) {
+        long filterId = Sources.getFilterId(sourceId, partitionCount, partition);
+        int slot = marks.find(streamId, filterId);
+        if (slot != SourceMarks.NO_SLOT) {
+          filters.add(
+              new SourceFilter(
+                  partitionCount,
+                  partition,
+                  marks.getSequence(slot),
+                  marks.getChecksum(slot),
+                  gaps.listGaps(streamId, filterId)));
+        }
+      }
+    }
+    return filters;
+  }
+
+  private List<Integer> listEarlierPartitionCounts(int streamId) {
+    StreamOrigin origin = getPartitioner().findOrigin(streamId);
+    return origin == null ? List.of() : origin.earlierPartitionCounts();
+  }
+
+  private Partitioner getPartitioner() {
+    return directory.getDefinitions().getPartitioner();
+  }
+}

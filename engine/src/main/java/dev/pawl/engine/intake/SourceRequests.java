@@ -1,0 +1,238 @@
+package dev.pawl.engine.intake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.state.StreamState;
+import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.sources.SourceNames;
+import dev.pawl.engine.timers.StreamOutages;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.Claim;
+import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
+import dev.pawl.protocol.PartitionRequest.DeleteSource;
+import dev.pawl.protocol.PartitionRequest.ListSources;
+import dev.pawl.protocol.PartitionRequest.ListedSource;
+import dev.pawl.protocol.PartitionRequest.ListedSources;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.OpenedMarks;
+import dev.pawl.protocol.PartitionRequest.SourceEpoch;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PartitionRequest.StreamMark;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.SourceFilter;
+import dev.pawl.protocol.Sources;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Issues epochs, opens named sources, and claims idempotency keys. */
+public final class SourceRequests {
+  private static final int STREAM_MARK_BYTES = 32;
+
+  private final LeaderContext leader;
+  private final SourceFilters filters;
+  private final StorageQuotas quotas;
+  private final StreamOutages outages;
+
+  public SourceRequests(LeaderContext leader, StorageQuotas quotas, StreamOutages outages) {
+    this.outages = outages;
+    this.leader = leader;
+    filters = new SourceFilters(leader);
+    this.quotas = quotas;
+  }
+
+  public void issueEpoch(Call call) {
+    if (leader.log().readElapsedMillis() > leader.state().getElapsedMillis()) {
+      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+    }
+    call.replyAfterCommit(new SourceEpoch(leader.state().getElapsedMillis()));
+  }
+
+  /** Fences the source's older producers, and answers with the mark to resume from. */
+  public void openSource(Call call, ActiveStream stream, OpenSource request) {
+    requireNamedSource(request.sourceId(), request.epoch());
+    SourceMarks marks = leader.state().getMarks();
+    int mark = findMarkWithinQuota(stream, request.sourceId());
+    // Logged even if the epoch stays, so that the commit confirms this leader.
+    long epoch =
+        mark == SourceMarks.NO_SLOT
+            ? request.epoch()
+            : Math.max(request.epoch(), marks.getEpoch(mark));
+    leader
+        .log()
+        .append(
+            RecordType.OPEN_SOURCE,
+            stream.tenant().getId(),
+            stream.id(),
+            request.sourceId(),
+            epoch);
+    keepName(call, request.sourceId(), request.name());
+    mark = marks.find(stream.id(), request.sourceId());
+    call.replyAfterCommit(
+        new SourceMark(
+            epoch,
+            marks.getSequence(mark),
+            marks.getChecksum(mark),
+            getHistoryEpoch(),
+            filters.listFilters(stream.id(), request.sourceId()),
+            leader.state().getSourceGaps().listGaps(stream.id(), request.sourceId()),
+            leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)));
+  }
+
+  /** Lets the messages of a producer that has to retry go before the stream's timers. */
+  public void holdTimers(ActiveStream stream) {
+    outages.onRefusal(stream);
+  }
+
+  public void openMarks(Call call, OpenMarks request) {
+    requireNamedSource(request.sourceId(), request.epoch());
+    SourceMarks marks = leader.state().getMarks();
+    Definitions definitions = leader.loop().directory().getDefinitions();
+    List<StreamState> streams =
+        leader.state().getStreams().select(request.streamId()).stream()
+            .filter(stream -> !definitions.isRestoring(stream.getId()))
+            .filter(stream -> call.getPrincipal().canReach(stream.getTenantId()))
+            .filter(stream -> marks.find(stream.getId(), request.sourceId()) != SourceMarks.NO_SLOT)
+            .toList();
+    call.reserveReply((long) STREAM_MARK_BYTES * streams.size());
+    keepName(call, request.sourceId(), request.name());
+    List<StreamMark> opened = new ArrayList<>();
+    long highestEpoch = request.epoch();
+    for (StreamState stream : streams) {
+      int mark = marks.find(stream.getId(), request.sourceId());
+      opened.add(
+          new StreamMark(
+              stream.getId(),
+              marks.getSequence(mark),
+              marks.getChecksum(mark),
+              filters.listFilters(stream.getId(), request.sourceId())));
+      highestEpoch = Math.max(highestEpoch, marks.getEpoch(mark));
+      if (marks.getEpoch(mark) < request.epoch()) {
+        leader.log().append(RecordType.OPEN_SOURCE, stream, request.sourceId(), request.epoch());
+      }
+    }
+    call.replyAfterConfirmation(
+        new OpenedMarks(
+            opened, highestEpoch, getHistoryEpoch(), definitions.getFinishedStreamId()));
+  }
+
+  /** Returns a number that changes whenever acknowledged messages may have been lost. */
+  public long getHistoryEpoch() {
+    return leader.replica().getHistoryEpoch()
+        + leader.loop().directory().getDefinitions().getRestoreEpoch();
+  }
+
+  private static void requireNamedSource(long sourceId, long epoch) {
+    if (!Sources.isNamed(sourceId) || epoch <= 0) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "only a named source is opened, with a positive epoch");
+    }
+  }
+
+  private void keepName(Call call, long sourceId, @Nullable String name) {
+    SourceNames names = leader.state().getSourceNames();
+    int ownerId = call.getPrincipal().tenantId();
+    if (name != null
+        && names.find(sourceId) == null
+        && names.hasRoom(ownerId, name)
+        && Sources.getNamedId(name) == sourceId) {
+      leader.log().appendSourceName(ownerId, name.getBytes(UTF_8));
+    }
+  }
+
+  public void listSources(Call call, ActiveStream stream, long afterId) {
+    SourceMarks marks = leader.state().getMarks();
+    SourceNames names = leader.state().getSourceNames();
+    List<ListedSource> sources =
+        marks
+            .listNamedIds(streamId -> streamId == stream.id())
+            .filter(sourceId -> sourceId > afterId)
+            .sorted()
+            .limit(ListSources.PAGE_SIZE)
+            .mapToObj(
+                id -> new ListedSource(id, names.find(id), getHighestSequence(stream.id(), id)))
+            .toList();
+    call.reserveReply((long) STREAM_MARK_BYTES * sources.size());
+    call.replyAfterConfirmation(new ListedSources(sources));
+  }
+
+  /** A restore into another partition count has moved the earlier sequences into filters. */
+  private long getHighestSequence(int streamId, long sourceId) {
+    SourceMarks marks = leader.state().getMarks();
+    return filters.listFilters(streamId, sourceId).stream()
+        .mapToLong(SourceFilter::sequence)
+        .reduce(marks.getSequence(marks.find(streamId, sourceId)), Math::max);
+  }
+
+  public void deleteSource(Call call, ActiveStream stream, DeleteSource request) {
+    requireNamedSource(request.sourceId(), request.epoch());
+    SourceMarks marks = leader.state().getMarks();
+    int mark = marks.find(stream.id(), request.sourceId());
+    if (mark != SourceMarks.NO_SLOT && marks.getEpoch(mark) != request.epoch()) {
+      throw new PawlException(
+          ErrorCode.SOURCE_FENCED, "a producer has opened the source meanwhile");
+    }
+    leader.log().proposeIfFull();
+    if (mark != SourceMarks.NO_SLOT) {
+      dropMark(stream, request.sourceId());
+    }
+    for (SourceFilter filter : filters.listFilters(stream.id(), request.sourceId())) {
+      dropMark(
+          stream,
+          Sources.getFilterId(request.sourceId(), filter.partitionCount(), filter.partition()));
+    }
+    call.replyAfterConfirmation(new Done());
+  }
+
+  private void dropMark(ActiveStream stream, long sourceId) {
+    leader
+        .log()
+        .appendToOpenEntry(
+            RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), sourceId, 0);
+  }
+
+  public void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {
+    if (Sources.isNamed(request.keyId())) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "keyId " + request.keyId() + " is not an ephemeral id");
+    }
+    int mark = findMarkWithinQuota(stream, request.keyId());
+    if (mark != SourceMarks.NO_SLOT
+        && leader.state().getMarks().getSequence(mark) != request.digest()) {
+      throw new PawlException(
+          ErrorCode.SOURCE_MISMATCH, "the idempotency key was used for another batch");
+    }
+    // Logged even if it repeats a claim, so that the commit confirms this leader.
+    leader
+        .log()
+        .append(
+            RecordType.CLAIM_IDEMPOTENCY_KEY,
+            stream.tenant().getId(),
+            stream.id(),
+            request.keyId(),
+            request.digest());
+    call.replyAfterCommit(new Claim(/* isRepeat= */ mark != SourceMarks.NO_SLOT));
+  }
+
+  /** Returns a source's slot, or throws if it has none and the quota allows no new source. */
+  private int findMarkWithinQuota(ActiveStream stream, long sourceId) {
+    int mark = leader.state().getMarks().find(stream.id(), sourceId);
+    Failure refusal =
+        mark == SourceMarks.NO_SLOT ? quotas.checkOpen(stream.tenant(), stream.id()) : null;
+    if (refusal != null) {
+      holdTimers(stream);
+      throw refusal.toException();
+    }
+    return mark;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.pawl.engine.runtime;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A request that the leader has not answered yet. It is answered once, through the commit gate. */
+public final class Call {
+  /** Sees a call's outcome before it is sent. */
+  interface Finisher {
+    /** Takes a null {@code failure} for success, and returns whether the outcome is final. */
+    boolean finish(@Nullable Failure failure);
+  }
+
+  /** The charge for an open call covers a smaller reply. */
+  private static final int MIN_RESERVED_BYTES = 256;
+
+  private final ClientSession session;
+  private final long requestId;
+  private final LeaderContext leader;
+  private final Set<Call> openCalls;
+  private Finisher finisher = _ -> false;
+
+  /** The call is unanswered for as long as it is in {@code openCalls}. */
+  public Call(ClientSession session, long requestId, LeaderContext leader, Set<Call> openCalls) {
+    this.session = session;
+    this.requestId = requestId;
+    this.leader = leader;
+    this.openCalls = openCalls;
+  }
+
+  public Principal getPrincipal() {
+    return session.getPrincipal();
+  }
+
+  void setFinisher(Finisher finisher) {
+    this.finisher = finisher;
+  }
+
+  public boolean isUnanswered() {
+    return openCalls.contains(this);
+  }
+
+  /** Charges the caller for a large reply and its encoded copy, before they exist, or throws. */
+  public void reserveReply(long sizeBytes) {
+    Failure refusal =
+        sizeBytes < MIN_RESERVED_BYTES ? null : session.reserveReply(requestId, 2 * sizeBytes);
+    if (refusal != null) {
+      throw refusal.toException();
+    }
+  }
+
+  /** Answers a read, once a majority confirms that this leader's state is the newest. */
+  public void replyAfterConfirmation(Record result) {
+    if (openCalls.remove(this)) {
+      finisher.finish(null);
+      leader.log().releaseAfterConfirmation(createReply(result));
+    }
+  }
+
+  /** Answers a write, whose own commit is that confirmation, or a read that may be stale. */
+  public void replyAfterCommit(Record result) {
+    if (openCalls.remove(this)) {
+      finisher.finish(null);
+      leader.log().releaseAfterCommit(createReply(result));
+    }
+  }
+
+  public void fail(Failure failure) {
+    if (openCalls.remove(this)) {
+      Failure answer = finisher.finish(failure) ? failure.asFinal() : failure;
+      leader
+          .log()
+          .releaseAfterConfirmation(
+              new Reply(session, Frames.encodeFailure(requestId, leader.partitionId(), answer)));
+    }
+  }
+
+  /** Continues an unanswered call after a read of the store. A {@link PawlException} fails it. */
+  public void runOrFail(Runnable step) {
+    try {
+      if (isUnanswered()) {
+        step.run();
+      }
+    } catch (PawlException e) {
+      fail(e.toFailure());
+    }
+  }
+
+  private Reply createReply(Record result) {
+    return new Reply(session, Frames.encodeReply(requestId, leader.partitionId(), result));
+  }
+}

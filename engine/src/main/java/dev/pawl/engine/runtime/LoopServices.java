@@ -1,0 +1,80 @@
+package dev.pawl.engine.runtime;
+
+import dev.pawl.engine.execution.ExecutionPool;
+import dev.pawl.engine.forwarding.ForwardBudget;
+import dev.pawl.engine.forwarding.ForwardTransport;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.state.memory.MemoryBudget;
+import dev.pawl.engine.state.memory.NodeMemory;
+import dev.pawl.engine.state.memory.QueueBudget;
+import dev.pawl.engine.timers.RefusalNotices;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Pool;
+import dev.pawl.sandbox.GuestRuntime;
+import java.util.random.RandomGenerator;
+
+/** What all partitions of one event loop share. */
+public record LoopServices(
+    Clock clock,
+    RandomGenerator random,
+    ExecutionPool executions,
+    Scheduler scheduler,
+    StreamDirectory directory,
+    MemoryBudget budget,
+    QueueBudget queueBudget,
+    ForwardBudget forwardBudget,
+    NodeMemory memory,
+    EngineMetrics metrics,
+    RefusalNotices notices,
+    ForwardTransport transport) {
+  public static LoopServices create(
+      Clock clock,
+      RandomGenerator random,
+      GuestRuntime runtime,
+      ModuleProvider modules,
+      ForwardTransport transport,
+      EngineConfig config) {
+    long memoryBudgetBytes = config.memoryBudgetBytes();
+    Scheduler scheduler =
+        new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes) - 1, memoryBudgetBytes);
+    EngineMetrics metrics = new EngineMetrics();
+    StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
+    return new LoopServices(
+        clock,
+        random,
+        new ExecutionPool(runtime, scheduler, directory, config.memory().getOutputPermits()),
+        scheduler,
+        directory,
+        new MemoryBudget(memoryBudgetBytes),
+        new QueueBudget(config.queueBudgetBytes()),
+        new ForwardBudget(memoryBudgetBytes, config.memory().getOutboxBytes() / config.loopCount()),
+        config.memory(),
+        metrics,
+        new RefusalNotices(),
+        transport);
+  }
+
+  public static long getMaxExecutionBytes(long memoryBudgetBytes) {
+    return ExecutionPool.getMaxCount(memoryBudgetBytes) * ExecutionPool.MAX_EXECUTION_BYTES;
+  }
+
+  /** Returns the most that a loop's queued work and its forwarded messages in flight take. */
+  public static long getMaxQueuedBytes(long memoryBudgetBytes) {
+    return Scheduler.getMaxQueuedBytes(memoryBudgetBytes)
+        + ForwardBudget.getLimitBytes(memoryBudgetBytes);
+  }
+
+  /** A refusal makes the long replays of other tenants pause. */
+  public boolean tryAcquireRebuildBytes(int tenantId, long bytes) {
+    boolean isAcquired = rebuildPool().tryAcquire(tenantId, bytes);
+    if (!isAcquired) {
+      memory.getRebuildWaiters().recordRefusal(tenantId, scheduler.getNowNanos());
+    }
+    return isAcquired;
+  }
+
+  public Pool rebuildPool() {
+    return memory.getRebuildPool();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.pawl.engine.runtime;
+
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.schedule.WorkQueue;
+import dev.pawl.protocol.Failure;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** A leader's {@link WorkQueue}s: one for each stream and kind of work that has had to wait. */
+public final class WaitingWork {
+  /** Kinds of work that do not wait for each other. */
+  public enum Kind {
+    MESSAGES(5),
+    REQUESTS(30),
+    REBUILDS(30),
+    REPLAYS(30),
+    /** A timer is never given up. */
+    TIMERS(Long.MAX_VALUE);
+
+    private final long timeoutNanos;
+
+    Kind(long timeoutSeconds) {
+      timeoutNanos = TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    }
+  }
+
+  /** How often blocked queues retry without an event, and old tasks expire. */
+  private static final long POLL_INTERVAL_NANOS = 20_000_000;
+
+  private final Scheduler scheduler;
+  private final Map<Kind, Int2ObjectHashMap<WorkQueue>> queuesByKind = new EnumMap<>(Kind.class);
+  private final Int2ObjectHashMap<WorkQueue> messageQueues;
+  private final List<WorkQueue> blockedQueues = new ArrayList<>();
+  private long nextPollNanos = Long.MAX_VALUE;
+
+  public WaitingWork(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    messageQueues = getQueues(Kind.MESSAGES);
+  }
+
+  private Int2ObjectHashMap<WorkQueue> getQueues(Kind kind) {
+    return queuesByKind.computeIfAbsent(kind, _ -> new Int2ObjectHashMap<>());
+  }
+
+  /** Returns whether a new message of the stream would overtake an earlier one. */
+  public boolean hasMessages(int streamId) {
+    WorkQueue queue = messageQueues.isEmpty() ? null : messageQueues.get(streamId);
+    return queue != null && !queue.isEmpty();
+  }
+
+  /** Returns whether a message of the stream has been waiting since {@code nanos} or earlier. */
+  public boolean hasMessageFrom(int streamId, long nanos) {
+    WorkQueue queue = messageQueues.get(streamId);
+    return queue != null && queue.getOldestNanos() <= nanos;
+  }
+
+  /** Reports that the tenant's suspended work belongs to the stream's first waiting message. */
+  public void onMessageSuspended(int streamId) {
+    messageQueues.get(streamId).adoptSuspendedWork();
+  }
+
+  public void add(Kind kind, ActiveStream stream, Task task) {
+    getQueues(kind)
+        .computeIfAbsent(
+            stream.id(), (int _) -> new WorkQueue(scheduler, stream.tenant(), blockedQueues::add))
+        .add(task);
+    nextPollNanos = Math.min(nextPollNanos, scheduler.getNowNanos() + POLL_INTERVAL_NANOS);
+  }
+
+  public boolean hasBlockedQueues() {
+    return !blockedQueues.isEmpty();
+  }
+
+  public void wakeBlockedQueues() {
+    blockedQueues.forEach(WorkQueue::wake);
+    blockedQueues.clear();
+  }
+
+  /** Expires old tasks and retries blocked ones, if it is time to. */
+  public void poll() {
+    if (scheduler.getNowNanos() < nextPollNanos) {
+      return;
+    }
+    nextPollNanos = Long.MAX_VALUE;
+    queuesByKind.forEach(
+        (kind, queues) -> {
+          queues.values().forEach(queue -> queue.expire(kind.timeoutNanos));
+          queues.values().removeIf(WorkQueue::isEmpty);
+          if (!queues.isEmpty()) {
+            nextPollNanos = scheduler.getNowNanos() + POLL_INTERVAL_NANOS;
+          }
+        });
+    wakeBlockedQueues();
+  }
+
+  public long getNextPollNanos() {
+    return nextPollNanos;
+  }
+
+  public void failAll(Failure failure) {
+    queuesByKind
+        .values()
+        .forEach(queues -> queues.values().forEach(queue -> queue.failAll(failure)));
+  }
+}

@@ -1,0 +1,255 @@
+package dev.pawl.engine.timers;
+
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.state.OutageNotes;
+import dev.pawl.engine.state.StreamState;
+import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.protocol.StoredQuota;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the timers of a stream wait for its senders.
+ *
+ * <p>Every refusal starts a <em>hold</em> that outlasts the sender's next retry, whatever its
+ * cause. An <em>outage</em> is a period in which the stream can run no timer at all, as during a
+ * deploy or with a full backlog. Like an outage of the partition, it is followed by a hold of its
+ * own length. Only a stream that is in an outage or a hold has an entry.
+ */
+public final class StreamOutages {
+  private static final long POLL_INTERVAL_NANOS = 20_000_000;
+
+  /** A sender that retries at least this often keeps its stream's timers held. */
+  private static final long REFUSAL_HOLD_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(TimerHold.MAX_HOLD_MILLIS);
+
+  /** Refusals extend a hold in steps, because each extension is logged. */
+  private static final long HOLD_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final class Entry {
+    /** Null unless an outage is open. */
+    @Nullable Long outageStartNanos;
+
+    long holdEndNanos = Long.MIN_VALUE;
+    boolean isHoldNoted = true;
+
+    /** The instance quotas that the tenant had reached at a refusal in this hold. */
+    final Set<StoredQuota> reachedQuotas = EnumSet.noneOf(StoredQuota.class);
+  }
+
+  private final LeaderContext leader;
+  private final StorageQuotas quotas;
+  private final OutageNotes notes;
+  private final Map<Integer, Entry> entriesByStreamId = new TreeMap<>();
+  private long nextPollNanos = Long.MIN_VALUE;
+
+  public StreamOutages(LeaderContext leader, StorageQuotas quotas) {
+    this.leader = leader;
+    this.quotas = quotas;
+    notes = leader.state().getOutageNotes();
+    long timeMillis = leader.log().estimateTimeMillis();
+    long elapsedMillis = leader.state().getElapsedMillis();
+    notes
+        .getStartMillisByStreamId()
+        .forEach((id, millis) -> editEntry(id).outageStartNanos = addToNow(millis - timeMillis));
+    notes
+        .getHoldEndMillisByStreamId()
+        .forEach((id, millis) -> editEntry(id).holdEndNanos = addToNow(millis - elapsedMillis));
+  }
+
+  private long addToNow(long millis) {
+    return getNowNanos() + TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  private Entry editEntry(int streamId) {
+    return entriesByStreamId.computeIfAbsent(streamId, _ -> new Entry());
+  }
+
+  /** Reports that a sender will have to retry a message of {@code stream}. */
+  public void onRefusal(ActiveStream stream) {
+    updateOutage(stream);
+    Entry entry = editEntry(stream.id());
+    entry.reachedQuotas.addAll(quotas.getReachedInstanceQuotas(stream.tenant()));
+    if (entry.holdEndNanos < getNowNanos() + REFUSAL_HOLD_NANOS) {
+      extendHold(entry, REFUSAL_HOLD_NANOS + HOLD_STEP_NANOS);
+    }
+    if (leader.replica().isHandingOver()) {
+      // The log takes no note now, so the successor learns of the refusal from its own node.
+      leader.loop().notices().reportRefusal(stream);
+    }
+  }
+
+  /**
+   * Logs the hold of a stream that a notice names, if it has timers here. A notice for a whole
+   * tenant would cost a record for each of its streams, so it is logged only for a due timer.
+   */
+  public void onNotice(int streamId) {
+    StreamState state = leader.state().getStreams().find(streamId);
+    ActiveStream stream =
+        state == null || state.getUsage().get(Resource.TIMERS) == 0
+            ? null
+            : leader.loop().directory().find(streamId);
+    if (stream != null) {
+      applyNotices(stream);
+    }
+  }
+
+  private void applyNotices(ActiveStream stream) {
+    long remainingNanos = leader.loop().notices().getRemainingNanos(stream, getNowNanos());
+    if (remainingNanos == 0) {
+      return;
+    }
+    Entry entry = editEntry(stream.id());
+    entry.reachedQuotas.addAll(quotas.getReachedInstanceQuotas(stream.tenant()));
+    long endNanos = getNowNanos() + remainingNanos;
+    // With many notifying nodes, the hold still rises in steps. The last one waits until it counts.
+    if (entry.holdEndNanos <= Math.max(getNowNanos(), endNanos - HOLD_STEP_NANOS)) {
+      extendHold(entry, remainingNanos);
+    }
+  }
+
+  /**
+   * Like {@link #onRefusal}. But a forwarded message is acknowledged, and is retried for ever. So
+   * at an instance quota, it must not hold the timers that make room for it.
+   */
+  public void onForwardRefusal(ActiveStream stream) {
+    Set<StoredQuota> reachedQuotas = quotas.getReachedInstanceQuotas(stream.tenant());
+    if (reachedQuotas.isEmpty()) {
+      onRefusal(stream);
+    } else {
+      updateOutage(stream);
+      editEntry(stream.id()).reachedQuotas.addAll(reachedQuotas);
+    }
+  }
+
+  private void extendHold(Entry entry, long holdNanos) {
+    if (holdNanos > 0 && getNowNanos() + holdNanos > entry.holdEndNanos) {
+      entry.holdEndNanos = getNowNanos() + holdNanos;
+      entry.isHoldNoted = false;
+      nextPollNanos = Long.MIN_VALUE;
+    }
+  }
+
+  /**
+   * Starts or ends the outage of {@code stream}, and returns whether it is in one. An outage starts
+   * with the first message or timer that meets it.
+   */
+  public boolean updateOutage(ActiveStream stream) {
+    if (stream.isHeld() || stream.tenant().checkRates() != null || quotas.areTimersPaused(stream)) {
+      Entry entry = editEntry(stream.id());
+      if (entry.outageStartNanos == null) {
+        entry.outageStartNanos = getNowNanos();
+      }
+      return true;
+    }
+    Entry entry = entriesByStreamId.get(stream.id());
+    if (entry != null && entry.outageStartNanos != null) {
+      extendHold(entry, TimerHold.getHoldNanos(getMillisSince(entry.outageStartNanos)));
+      entry.outageStartNanos = null;
+    }
+    return false;
+  }
+
+  /** Returns whether the stream's timers wait for retried messages. */
+  boolean isHolding(ActiveStream stream) {
+    applyNotices(stream);
+    Entry entry = entriesByStreamId.get(stream.id());
+    return (entry != null && getNowNanos() < entry.holdEndNanos) || isRestoreRecent(stream);
+  }
+
+  /** Returns the quotas that a timer may free during the hold, if it has no other effect. */
+  Set<StoredQuota> getQuotasToFree(ActiveStream stream) {
+    Entry entry = entriesByStreamId.get(stream.id());
+    return entry == null ? Set.of() : entry.reachedQuotas;
+  }
+
+  /** A restore ends an outage that began with its backup. Its epoch is the second of its end. */
+  private boolean isRestoreRecent(ActiveStream stream) {
+    Long restoreEpoch = leader.loop().directory().findRestoreEpoch(stream);
+    if (restoreEpoch == null) {
+      return false;
+    }
+    long ageMillis =
+        leader.loop().clock().getEpochMillis() - TimeUnit.SECONDS.toMillis(restoreEpoch + 1);
+    return Math.abs(ageMillis) < TimerHold.MAX_HOLD_MILLIS;
+  }
+
+  /**
+   * Notices the ends of outages that no message or timer meets, logs changes, and forgets past
+   * holds. It ends each turn, so that a hold commits before its refusal is answered.
+   */
+  public void pollOutages() {
+    if (entriesByStreamId.isEmpty() || getNowNanos() < nextPollNanos) {
+      return;
+    }
+    boolean canLog = canAppendNotes();
+    entriesByStreamId.forEach(
+        (streamId, entry) -> {
+          ActiveStream stream = leader.loop().directory().find(streamId);
+          if (stream == null) {
+            entry.outageStartNanos = null;
+          } else if (entry.outageStartNanos != null) {
+            updateOutage(stream);
+          }
+          if (canLog) {
+            appendNotes(streamId, entry);
+          }
+        });
+    entriesByStreamId.entrySet().removeIf(it -> isFinished(it.getKey(), it.getValue()));
+    nextPollNanos = getNowNanos() + POLL_INTERVAL_NANOS;
+  }
+
+  /**
+   * A refusal is logged even if the partition lacks space or memory, until that outage is so long
+   * that a successor would apply the longest hold anyway.
+   */
+  private boolean canAppendNotes() {
+    Long startMillis = notes.getPartitionStartMillis();
+    return !leader.replica().isHandingOver()
+        && (startMillis == null
+            || leader.log().estimateTimeMillis() - startMillis < TimerHold.MAX_HOLD_MILLIS);
+  }
+
+  private boolean isFinished(int streamId, Entry entry) {
+    return entry.outageStartNanos == null
+        && entry.holdEndNanos <= getNowNanos()
+        && !isOutageNoted(streamId);
+  }
+
+  /** An outage is logged once it is long enough for a hold. A hold's note ends a noted outage. */
+  private void appendNotes(int streamId, Entry entry) {
+    boolean hasTimers = leader.state().getWakeups().hasTimers();
+    Long startNanos = entry.outageStartNanos;
+    if ((hasTimers && !entry.isHoldNoted) || (startNanos == null && isOutageNoted(streamId))) {
+      entry.isHoldNoted = true;
+      long holdMillis = -getMillisSince(Math.max(entry.holdEndNanos, getNowNanos()));
+      leader.log().appendOutageNote(OutageNotes.Kind.STREAM_HOLD, streamId, holdMillis);
+    }
+    if (hasTimers
+        && startNanos != null
+        && !isOutageNoted(streamId)
+        && TimerHold.getHoldNanos(getMillisSince(startNanos)) > 0) {
+      leader
+          .log()
+          .appendOutageNote(OutageNotes.Kind.STREAM_OUTAGE, streamId, getMillisSince(startNanos));
+    }
+  }
+
+  private boolean isOutageNoted(int streamId) {
+    return notes.getStartMillisByStreamId().containsKey(streamId);
+  }
+
+  private long getMillisSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(getNowNanos() - nanos);
+  }
+
+  private long getNowNanos() {
+    return leader.loop().scheduler().getNowNanos();
+  }
+}

@@ -1,0 +1,162 @@
+package dev.pawl.engine.timers;
+
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.Clock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Delays a partition's timers after an outage, for as long as it lasted and at most 10 s. A timer
+ * that detects silence would otherwise fire before the messages that senders are still retrying.
+ *
+ * <p>Every replica keeps its own, from what it sees, so the delay survives a handover. An outage is
+ * any gap between two moments at which the partition was available. Gaps count on the wall clock
+ * too, which covers a suspended machine, and a jump of all clocks that makes timers due at once.
+ *
+ * <p>Outages in close succession extend the hold, but not for every timer. The hold's time is
+ * counted in periods of 20 s, and a timer that was due throughout a period is released from it. So
+ * no timer starves while a disk stays slow, and a recent one still waits for the latest outage.
+ */
+public final class TimerHold {
+  /** The sum of the holds that one timer waits for before it may be released. */
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  public static final long MAX_HOLD_MILLIS = 10_000;
+
+  /** Longer than the interval between the turns of an idle loop. */
+  private static final long MIN_OUTAGE_MILLIS = 500;
+
+  /** How long a leader may have been dead before its followers notice. */
+  private static final long DETECTION_MILLIS = 1_000;
+
+  private final PartitionState state;
+  private long availableEpochMillis;
+  private long availableNanos;
+  private long endNanos;
+
+  /** For how long before {@link #availableNanos} the current outage has lasted. */
+  private long undetectedMillis;
+
+  /** By how much the hold was extended since the recorded time {@link #periodStartMillis}. */
+  private long periodHoldNanos = PERIOD_NANOS;
+
+  private long periodStartMillis = Long.MIN_VALUE;
+  private long releasedThroughMillis = Long.MIN_VALUE;
+
+  public TimerHold(PartitionState state, long nowNanos) {
+    this.state = state;
+    availableNanos = nowNanos;
+    endNanos = nowNanos;
+  }
+
+  /** Returns how long to delay timers after an outage of {@code outageMillis}. */
+  static long getHoldNanos(long outageMillis) {
+    return outageMillis < MIN_OUTAGE_MILLIS
+        ? 0
+        : TimeUnit.MILLISECONDS.toNanos(Math.min(outageMillis, MAX_HOLD_MILLIS));
+  }
+
+  /**
+   * A follower's outage ends with a recent entry, not with an election, because the winner may
+   * still have its log to apply.
+   */
+  public void onFollowerTurn(long nowNanos, long epochMillis, boolean hasLeader) {
+    if (Math.abs(epochMillis - state.getTimeMillis()) < DETECTION_MILLIS
+        || (hasLeader && getGapMillis(nowNanos, epochMillis) < MIN_OUTAGE_MILLIS)) {
+      onAvailable(nowNanos, epochMillis);
+    }
+  }
+
+  /**
+   * A replica that was down during an outage learns of it from the gap between two entries, once it
+   * has applied the second. The first had the time {@code previousMillis}.
+   */
+  public void onEntryApplied(long previousMillis, Clock clock) {
+    if (availableEpochMillis == 0) {
+      long ageMillis = Math.max(0, clock.getEpochMillis() - state.getTimeMillis());
+      extend(
+          clock.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis),
+          state.getTimeMillis() - previousMillis);
+    }
+  }
+
+  /** A follower cannot see that its leader does not commit, until the leader's note commits. */
+  public void onStallNoteApplied(Clock clock) {
+    if (availableEpochMillis != 0) {
+      extend(
+          clock.getMonotonicNanos(),
+          clock.getEpochMillis() - state.getTimeMillis() + MIN_OUTAGE_MILLIS);
+    }
+  }
+
+  /** A new leader cannot tell how long its predecessor was silent, so it assumes the longest. */
+  public void onLeadershipGained(long nowNanos, long epochMillis) {
+    extend(nowNanos, getGapMillis(nowNanos, epochMillis) + DETECTION_MILLIS);
+  }
+
+  /** Reports that the leader does not commit, which it notices only after some time. */
+  void onStalled() {
+    undetectedMillis = Math.max(undetectedMillis, MIN_OUTAGE_MILLIS);
+  }
+
+  /** Reports that the current outage has lasted for at least {@code outageMillis}. */
+  void onOutageInherited(long nowNanos, long epochMillis, long outageMillis) {
+    undetectedMillis =
+        Math.max(undetectedMillis, outageMillis - getGapMillis(nowNanos, epochMillis));
+  }
+
+  long getUndetectedMillis() {
+    return undetectedMillis;
+  }
+
+  /** Returns the time since the partition last took messages. */
+  long getOutageMillis(long nowNanos, long epochMillis) {
+    return getGapMillis(nowNanos, epochMillis) + undetectedMillis;
+  }
+
+  /** Reports that the partition takes messages. */
+  void onAvailable(long nowNanos, long epochMillis) {
+    extend(nowNanos, getOutageMillis(nowNanos, epochMillis));
+    undetectedMillis = 0;
+    availableNanos = nowNanos;
+    availableEpochMillis = epochMillis;
+  }
+
+  /** Starts the next period at the recorded time {@code timeMillis}, if this one is complete. */
+  void advancePeriod(long timeMillis) {
+    if (periodHoldNanos >= PERIOD_NANOS) {
+      // A period that started during a jump of the clocks, since corrected, releases nothing.
+      if (periodStartMillis < timeMillis) {
+        releasedThroughMillis = periodStartMillis;
+      }
+      periodStartMillis = timeMillis;
+      periodHoldNanos = 0;
+    }
+  }
+
+  /** Returns the monotonic time before which only released timers may fire. */
+  long getEndNanos() {
+    return endNanos;
+  }
+
+  /** Returns the latest deadline of a timer that may fire during the hold. */
+  long getReleasedThroughMillis() {
+    return releasedThroughMillis;
+  }
+
+  private long getGapMillis(long nowNanos, long epochMillis) {
+    // Before this replica was opened, its entries are all that shows when the partition ran.
+    long sinceEpochMillis =
+        availableEpochMillis == 0 ? state.getTimeMillis() : availableEpochMillis;
+    return Math.max(
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - availableNanos), epochMillis - sinceEpochMillis);
+  }
+
+  /** Delays timers from {@code nowNanos} on, as after an outage of {@code outageMillis}. */
+  void extend(long nowNanos, long outageMillis) {
+    if (state.getWakeups().hasTimers()) {
+      long newEndNanos = Math.max(endNanos, nowNanos + getHoldNanos(outageMillis));
+      periodHoldNanos += newEndNanos - Math.max(endNanos, nowNanos);
+      endNanos = newEndNanos;
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Fires timers, and holds them during outages. */
+@NullMarked
+package dev.pawl.engine.timers;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,321 @@
+package dev.pawl.replication.snapshot;
+
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.group.Group;
+import dev.pawl.replication.group.HostContext;
+import dev.pawl.replication.group.Leader;
+import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.quorum.LogPosition;
+import dev.pawl.replication.transport.Envelope;
+import dev.pawl.replication.transport.Message.HistoryCoverage;
+import dev.pawl.replication.transport.Message.HistoryRequest;
+import dev.pawl.replication.transport.Message.HistoryResponse;
+import dev.pawl.replication.transport.Peer;
+import dev.pawl.replication.transport.Peers;
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills the gaps in a partition replica's history from the other replicas, newest chunk first. It
+ * repeats three steps: it finds the newest gap, gets a chunk in a {@link HistoryRound}, and stores
+ * that. It is complete when no gap is left, when a chunk exceeds the budgets of history, or when a
+ * round proves that nothing older exists. Any other outcome is retried, without a time limit.
+ *
+ * <p>The completion is stored. After a restart, the copy still takes what any member has, but waits
+ * for none.
+ */
+public final class HistoryCopy {
+  /** The requests, one election timeout apart, after which a round goes on to the next source. */
+  private static final int MAX_CONNECTED_ATTEMPT_COUNT = 10;
+
+  private static final int MAX_DISCONNECTED_ATTEMPT_COUNT = 2;
+
+  /** The election timeouts without a frame after which a source that has timed out is down. */
+  private static final int MAX_SILENT_TIMEOUT_COUNT = 5;
+
+  private static final long INCOMPLETE = -1;
+
+  private final Group group;
+  private final HostContext host;
+
+  /** The result of the last search, or null before the first. */
+  private @Nullable HistoryGap gap;
+
+  private @Nullable HistoryRound round;
+
+  /** The members that timed out in the last round, if that found nothing to store. */
+  private List<Integer> silentMemberIds = List.of();
+
+  private int lastSourceId = Replica.NO_NODE;
+  private int remainingAttemptCount;
+  private long retryNanos;
+
+  /** The storage's count of damage at the start of the last search. */
+  private long searchedDamageCount;
+
+  /** That count when the copy was complete. Further damage starts it again. */
+  private long completedDamageCount = INCOMPLETE;
+
+  private boolean isAwaitingStorage;
+  private boolean isClosed;
+
+  public HistoryCopy(Group group) {
+    this.group = group;
+    host = group.host;
+  }
+
+  /**
+   * Returns whether this replica may lack history that it has to keep. A volume that is short of
+   * space keeps none, and its copy continues once it has space again.
+   */
+  public boolean isPending() {
+    return host.isHistoryCopyEnabled
+        && group.id != ReplicaHost.CATALOG_GROUP_ID
+        && !isComplete()
+        && getWal().hasSpaceForHistory();
+  }
+
+  /** See {@link ReplicaStatus#isRestoringHistory}. */
+  public boolean isRestoring() {
+    return isPending()
+        && !isAwaitingOnlyDownMembers()
+        && (group.log.getHardState().joinVersion() == 0
+            || !group.log.getMembership().isVoter(host.nodeId));
+  }
+
+  /**
+   * Returns what it means if this replica lacks the requested entries. Of several copies, the one
+   * with the newest gap waits for no other. For equal gaps, that is the one that knows the gap's
+   * last term.
+   */
+  HistoryCoverage getCoverage(HistoryRequest request) {
+    long index = request.successor().index();
+    if (index > group.log.getCommitIndex()
+        || (isPending() && (gap == null || precedesGap(request, gap)))) {
+      return HistoryCoverage.BEHIND;
+    }
+    return isComplete() && getWal().hasSpaceForHistory()
+        ? HistoryCoverage.COMPLETE
+        : HistoryCoverage.UNKNOWN;
+  }
+
+  public void onHeartbeatInterval() {
+    saveCompletionIfEnabled();
+    if (isAwaitingStorage || host.getNowNanos() < retryNanos) {
+      return;
+    }
+    if (round != null && gap != null) {
+      onTimeout(round, gap);
+    } else if (isPending()
+        && group.recovery.isNormal()
+        && group.log.getCommitIndex() > 0
+        && (gap == null || host.runningHistoryCopy == null)) {
+      findGap();
+    }
+  }
+
+  public void onResponse(int senderId, HistoryResponse response) {
+    Peer sender = host.peers.get(senderId);
+    boolean isLate = sender.hasHistoryTimedOut;
+    sender.hasHistoryTimedOut = false;
+    if (gap == null || !response.successor().equals(getSuccessor(gap))) {
+      return;
+    }
+    boolean hasEntries = !response.chunk().entries().isEmpty();
+    if (round != null && senderId == round.getSourceId()) {
+      lastSourceId = hasEntries ? senderId : lastSourceId;
+      round.addAnswer(correctWriteTime(senderId, response.chunk()), response.coverage());
+      continueRound(round, gap);
+    } else if (isLate && hasEntries) {
+      // This source may keep a longer history than the one that has ended the copy.
+      completedDamageCount = INCOMPLETE;
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+    round = null;
+    gap = null;
+    releaseTurn();
+  }
+
+  private boolean isComplete() {
+    return completedDamageCount == getWal().getDamageCount();
+  }
+
+  private boolean isAwaitingOnlyDownMembers() {
+    long timeoutMillis =
+        TimeUnit.NANOSECONDS.toMillis(MAX_SILENT_TIMEOUT_COUNT * host.electionTimeoutNanos);
+    return !silentMemberIds.isEmpty()
+        && silentMemberIds.stream()
+            .noneMatch(id -> host.peers.hasSentFrameWithin(id, timeoutMillis));
+  }
+
+  private boolean precedesGap(HistoryRequest request, HistoryGap ownGap) {
+    long index = request.successor().index();
+    return index < ownGap.successorIndex()
+        || (index == ownGap.successorIndex() && request.lastTerm() == 0 && getLastTerm(ownGap) > 0);
+  }
+
+  /** Proven restarts show cluster version 4, which a request with a term needs. */
+  private long getLastTerm(HistoryGap requested) {
+    return host.isProvenRestartEnabled ? requested.lastTerm() : 0;
+  }
+
+  private GroupLog getWal() {
+    return group.log.getWal();
+  }
+
+  private void findGap() {
+    isAwaitingStorage = true;
+    searchedDamageCount = getWal().getDamageCount();
+    long commitIndex = group.log.getCommitIndex();
+    getWal().findHistoryGap(found -> onGapFound(found, commitIndex));
+  }
+
+  private void onGapFound(@Nullable HistoryGap found, long commitIndex) {
+    isAwaitingStorage = false;
+    if (isClosed) {
+      return;
+    }
+    gap = found;
+    if (found != null && searchedDamageCount > 0) {
+      // This gap may be newer than the stored completion.
+      group.log.saveHistoryComplete(false);
+    }
+    if (found == null) {
+      markComplete();
+    } else if (found.successorIndex() > commitIndex) {
+      requestSuccessor(found);
+      scheduleRetry(host.heartbeatIntervalNanos);
+    } else if (host.runningHistoryCopy == null || equals(host.runningHistoryCopy)) {
+      host.runningHistoryCopy = this;
+      round = new HistoryRound(group, lastSourceId);
+      continueRound(round, found);
+    }
+  }
+
+  /** A request names the entry after the gap, which an idle group appends only when asked. */
+  private void requestSuccessor(HistoryGap found) {
+    Leader leader = group.getLeader();
+    if (leader != null) {
+      leader.requestEntryAfter(found.successorIndex() - 1);
+      group.activate();
+    } else if (group.getLeaderId() != Replica.NO_NODE) {
+      sendRequest(group.getLeaderId(), found);
+    }
+  }
+
+  private void continueRound(HistoryRound current, HistoryGap requested) {
+    if (current.getSourceId() != Replica.NO_NODE) {
+      Peer source = host.peers.get(current.getSourceId());
+      remainingAttemptCount =
+          source.isConnected ? MAX_CONNECTED_ATTEMPT_COUNT : MAX_DISCONNECTED_ATTEMPT_COUNT;
+      sendAttempt(current.getSourceId(), requested);
+      return;
+    }
+    round = null;
+    HistoryChunk chunk = current.getChunkToStore();
+    silentMemberIds = chunk.entries().isEmpty() ? current.getSilentMemberIds() : List.of();
+    if (!chunk.entries().isEmpty()) {
+      isAwaitingStorage = true;
+      getWal().importHistory(requested, chunk, this::onImported);
+    } else if (current.isHistoryExhausted()) {
+      markComplete();
+    } else {
+      scheduleRetry(host.electionTimeoutNanos);
+    }
+  }
+
+  /** A source that has timed out before gets one short attempt, since other copies wait. */
+  private void sendAttempt(int sourceId, HistoryGap requested) {
+    boolean hasTimedOut = host.peers.get(sourceId).hasHistoryTimedOut;
+    remainingAttemptCount = hasTimedOut ? 0 : remainingAttemptCount - 1;
+    retryNanos =
+        host.getNowNanos()
+            + (hasTimedOut ? host.heartbeatIntervalNanos : host.electionTimeoutNanos);
+    sendRequest(sourceId, requested);
+  }
+
+  private void sendRequest(int sourceId, HistoryGap requested) {
+    group.send(
+        sourceId,
+        Envelope.UNKNOWN_BOOT,
+        new HistoryRequest(getSuccessor(requested), getLastTerm(requested)));
+  }
+
+  private void onTimeout(HistoryRound current, HistoryGap requested) {
+    if (remainingAttemptCount > 0) {
+      sendAttempt(current.getSourceId(), requested);
+    } else {
+      host.peers.get(current.getSourceId()).hasHistoryTimedOut = true;
+      current.skipSource();
+      continueRound(current, requested);
+    }
+  }
+
+  private void onImported(HistoryGap.ImportResult result) {
+    isAwaitingStorage = false;
+    if (isClosed) {
+      return;
+    }
+    switch (result) {
+      case STORED -> findGap();
+      case OVER_BUDGET -> markComplete();
+      case FAILED -> scheduleRetry(host.electionTimeoutNanos);
+    }
+  }
+
+  private void markComplete() {
+    completedDamageCount = searchedDamageCount;
+    silentMemberIds = List.of();
+    saveCompletionIfEnabled();
+    releaseTurn();
+  }
+
+  private void saveCompletionIfEnabled() {
+    if (host.isHistoryCompletionStored && isComplete()) {
+      group.log.saveHistoryComplete(true);
+    }
+  }
+
+  private void scheduleRetry(long delayNanos) {
+    retryNanos = host.getNowNanos() + delayNanos;
+    releaseTurn();
+  }
+
+  private void releaseTurn() {
+    if (equals(host.runningHistoryCopy)) {
+      host.runningHistoryCopy = null;
+    }
+  }
+
+  private static LogPosition getSuccessor(HistoryGap gap) {
+    return new LogPosition(gap.successorTerm(), gap.successorIndex());
+  }
+
+  /**
+   * Gives a chunk the age that it has on a source whose clock is behind the leader's. A chunk that
+   * is dated in that source's future was written before its clock went back, and keeps its time.
+   */
+  private HistoryChunk correctWriteTime(int sourceId, HistoryChunk received) {
+    Peers peers = host.peers;
+    long sourceMillis = peers.findEpochMillis(sourceId).orElse(Long.MIN_VALUE);
+    if (received.entries().isEmpty() || received.writeMillis() > sourceMillis) {
+      return received;
+    }
+    long leaderMillis = host.scheduler.getEpochMillis();
+    if (group.getLeader() == null && group.getLeaderId() != Replica.NO_NODE) {
+      leaderMillis = peers.findEpochMillis(group.getLeaderId()).orElse(leaderMillis);
+    }
+    long lagMillis = leaderMillis - sourceMillis;
+    return lagMillis > host.config.maxClockSkewMillis()
+        ? new HistoryChunk(received.entries(), received.writeMillis() + lagMillis)
+        : received;
+  }
+}

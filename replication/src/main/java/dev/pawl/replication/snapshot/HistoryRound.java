@@ -1,0 +1,114 @@
+package dev.pawl.replication.snapshot;
+
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.group.Group;
+import dev.pawl.replication.transport.Message.HistoryCoverage;
+import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.LogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Asks the other replicas in turn for one chunk of a {@link HistoryCopy}. The first that has the
+ * chunk ends the round, unless release 0.2.0 has stored some of its entries without their inputs.
+ */
+final class HistoryRound {
+  private final Group group;
+  private final Queue<Integer> sourceIds = new ArrayDeque<>();
+
+  /** The members that may have what the answers so far lack: unasked, silent or behind. */
+  private final Set<Integer> awaitedIds;
+
+  private final List<Integer> silentIds = new ArrayList<>();
+  private HistoryChunk chunk = HistoryChunk.EMPTY;
+  private boolean hasCompleteSource;
+
+  HistoryRound(Group group, int preferredId) {
+    this.group = group;
+    List<Integer> memberIds = group.log.getMembership().getAllMembers();
+    awaitedIds = new HashSet<>(memberIds);
+    awaitedIds.removeIf(id -> id == group.host.nodeId || group.host.peers.get(id).isHistoryLost);
+    // Below cluster version 4, the former replica of a move is no member.
+    Stream.concat(memberIds.stream(), group.demotionRules.getSettledVoters().stream().sorted())
+        .distinct()
+        .filter(id -> id != group.host.nodeId)
+        .sorted(
+            Comparator.comparing((Integer id) -> group.host.peers.get(id).hasHistoryTimedOut)
+                .thenComparing(id -> id != preferredId))
+        .forEach(sourceIds::add);
+  }
+
+  /** Returns the source to ask, or {@link Replica#NO_NODE} if the round has ended. */
+  int getSourceId() {
+    return sourceIds.isEmpty() || hasAllInputs() ? Replica.NO_NODE : sourceIds.element();
+  }
+
+  void skipSource() {
+    silentIds.add(sourceIds.remove());
+  }
+
+  /** Returns the members that have timed out in this round. */
+  List<Integer> getSilentMemberIds() {
+    return silentIds.stream().filter(awaitedIds::contains).toList();
+  }
+
+  void addAnswer(HistoryChunk answer, HistoryCoverage coverage) {
+    int sourceId = sourceIds.remove();
+    if (coverage != HistoryCoverage.BEHIND) {
+      awaitedIds.remove(sourceId);
+    }
+    hasCompleteSource |= coverage == HistoryCoverage.COMPLETE;
+    if (!answer.entries().isEmpty()) {
+      chunk = chunk.entries().isEmpty() ? answer : fillInputsFrom(answer);
+    }
+  }
+
+  /** Returns whether the answers, or an earlier copy, prove that the history no longer exists. */
+  boolean isHistoryExhausted() {
+    return chunk.entries().isEmpty()
+        && (hasCompleteSource
+            || awaitedIds.isEmpty()
+            || group.log.getHardState().isHistoryComplete());
+  }
+
+  /**
+   * Returns the entries to store, possibly none. A stored entry is final, so one without inputs is
+   * taken only at the start of a chunk for which every member has answered.
+   */
+  HistoryChunk getChunkToStore() {
+    List<LogEntry> entries = chunk.entries();
+    int count = (int) entries.stream().takeWhile(entry -> !lacksInputs(entry)).count();
+    if (count == entries.size() || (count == 0 && awaitedIds.isEmpty())) {
+      return chunk;
+    }
+    // A gap closes when a chunk overlaps the older log, whose copy of the entry a read prefers.
+    LogEntry next = entries.get(count);
+    boolean closesGap = group.log.getWal().hasEntry(next.index(), next.term());
+    return new HistoryChunk(entries.subList(0, closesGap ? count + 1 : count), chunk.writeMillis());
+  }
+
+  private boolean hasAllInputs() {
+    return !chunk.entries().isEmpty()
+        && chunk.entries().stream().noneMatch(HistoryRound::lacksInputs);
+  }
+
+  /** Returns the entries that both chunks have, each with its inputs if either has those. */
+  private HistoryChunk fillInputsFrom(HistoryChunk other) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (int index = 0; index < Math.min(chunk.entries().size(), other.entries().size()); index++) {
+      LogEntry entry = chunk.entries().get(index);
+      entries.add(lacksInputs(entry) ? other.entries().get(index) : entry);
+    }
+    return new HistoryChunk(entries, Math.min(chunk.writeMillis(), other.writeMillis()));
+  }
+
+  private static boolean lacksInputs(LogEntry entry) {
+    return entry.type() == LogEntry.COMMAND_WITHOUT_INPUTS;
+  }
+}
