@@ -91,12 +91,6 @@ class BenchCommandTest {
   }
 
   @Test
-  void verifiesScriptsOnTheCompiledTier() throws IOException {
-    runVerified(
-        "--workload script --seed 1 --nodes 1 --keys 300 --rate 500 --warm-up 4s --duration 3s --set memory-mib=1024 --set compile-scripts=true");
-  }
-
-  @Test
   void verifiesStateThatIsTenTimesTheMemoryBudget() throws IOException {
     JsonNode result =
         runVerified(

@@ -49,12 +49,11 @@ final class CodePrefetcher {
   }
 
   /** Decides whether to sample the callback that is starting. */
-  void onStart(CompiledModule module, Callback callback, boolean needsSample) {
+  void onStart(CompiledModule module, Callback callback) {
     sampledProfile = null;
-    if (needsSample
-        || (module.code().length > SMALL_MODULE_WORDS
-            && callback == Callback.MESSAGE
-            && (--callbacksUntilSample == 0 || module.profile().wordIndexes == null))) {
+    if (module.code().length > SMALL_MODULE_WORDS
+        && callback == Callback.MESSAGE
+        && (--callbacksUntilSample == 0 || module.profile().wordIndexes == null)) {
       callbacksUntilSample = CALLBACKS_PER_SAMPLE;
       sampledProfile = module.profile();
       sampledWords.clear();
@@ -86,12 +85,10 @@ final class CodePrefetcher {
     remainingSampleWords -= endIndex - startIndex;
   }
 
-  /**
-   * Publishes and returns the words that the callback ran, or returns null if it was not sampled.
-   */
-  @Nullable BitSet finishSample() {
+  /** Publishes the words that the callback ran, if it was sampled. */
+  void finishSample() {
     if (sampledProfile == null) {
-      return null;
+      return;
     }
     IntStream.Builder indexes = IntStream.builder();
     for (int start = sampledWords.nextSetBit(0); start >= 0; ) {
@@ -104,6 +101,5 @@ final class CodePrefetcher {
     }
     sampledProfile.wordIndexes = indexes.build().limit(MAX_PROFILE_LENGTH).toArray();
     sampledProfile = null;
-    return sampledWords;
   }
 }

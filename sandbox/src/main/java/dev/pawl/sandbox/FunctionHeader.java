@@ -35,11 +35,6 @@ final class FunctionHeader {
     return code[getFirstPc(code, entry) - Instruction.FIRST_LOCAL + register];
   }
 
-  /** Returns the fuel of initializing the constants and the locals. */
-  static int getSetupWords(long header) {
-    return (getConstantCount(header) + getLocalCount(header)) * Long.BYTES / Machine.BYTES_PER_WORD;
-  }
-
   static int getConstantCount(long header) {
     return (char) header;
   }

@@ -7,6 +7,8 @@ package dev.pawl.sandbox;
  * valid. The host checks every other argument, which may be negative, and throws {@link Trap}.
  */
 public interface GuestHost {
+  int MAX_STATE_BYTES = 1 << 16;
+
   int getInputSize();
 
   void readInput(byte[] memory, int destination, int offset, int length);

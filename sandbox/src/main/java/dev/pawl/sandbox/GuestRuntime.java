@@ -2,6 +2,10 @@ package dev.pawl.sandbox;
 
 /** Loads and runs tenants' modules. Thread-safe. */
 public interface GuestRuntime {
+  int MAX_MODULE_BYTES = 6 << 20;
+  int MAX_MEMORY_BYTES = 16 << 20;
+  int MAX_WARM_UP_MESSAGE_COUNT = 100;
+
   /**
    * Validates, compiles and initializes a WebAssembly binary that follows the guest ABI, or a
    * script.

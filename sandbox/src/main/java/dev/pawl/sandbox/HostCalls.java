@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 final class HostCalls {
   private static final HostFunction[] FUNCTIONS = HostFunction.values();
   private static final int MAX_MESSAGE_BYTES = 1024;
-  static final int MAX_STATE_BYTES = 1 << 16;
 
   /** The cost of any call, low enough to rewrite the whole state with calls of one byte. */
   private static final int CALL_WORDS = 2;
@@ -58,7 +57,8 @@ final class HostCalls {
               result, host.readKey(machine.accessMemory(first, second), first, second));
       case STATE_SIZE -> machine.setRegister(result, host.getStateSize());
       case STATE_RESIZE -> {
-        machine.chargeBytes(Math.abs(Math.clamp(first, 0, MAX_STATE_BYTES) - host.getStateSize()));
+        machine.chargeBytes(
+            Math.abs(Math.clamp(first, 0, GuestHost.MAX_STATE_BYTES) - host.getStateSize()));
         host.resizeState(first);
       }
       case STATE_READ -> host.readState(machine.accessMemory(first, third), first, second, third);

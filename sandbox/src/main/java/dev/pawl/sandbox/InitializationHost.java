@@ -64,7 +64,7 @@ final class InitializationHost implements GuestHost {
 
   @Override
   public void resizeState(int size) {
-    Trap.checkRange("state_resize", 0, size, HostCalls.MAX_STATE_BYTES);
+    Trap.checkRange("state_resize", 0, size, MAX_STATE_BYTES);
     statesByKey.put(message.key(), Arrays.copyOf(getState(), size));
   }
 

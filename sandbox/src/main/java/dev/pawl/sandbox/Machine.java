@@ -78,6 +78,13 @@ final class Machine {
     return CALL_WORDS + argumentCount / 2;
   }
 
+  /** Returns the fuel of initializing the constants and the locals of a function. */
+  static int getSetupWords(long header) {
+    return (FunctionHeader.getConstantCount(header) + FunctionHeader.getLocalCount(header))
+        * Long.BYTES
+        / BYTES_PER_WORD;
+  }
+
   /** Starts an uninitialized frame for the function at {@code entry}, called at {@code callPc}. */
   void pushFrame(int callPc, int entry) {
     if (callDepth == MAX_CALL_DEPTH) {

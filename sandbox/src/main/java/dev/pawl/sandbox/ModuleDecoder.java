@@ -82,7 +82,7 @@ final class ModuleDecoder {
     } else if (name.equals(WarmUpMessage.SECTION_NAME)) {
       module.warmUpMessages.add(WarmUpMessage.decode(section));
       requireAtMost(
-          module.warmUpMessages.size(), WasmRuntime.MAX_WARM_UP_MESSAGE_COUNT, "warm-up messages");
+          module.warmUpMessages.size(), GuestRuntime.MAX_WARM_UP_MESSAGE_COUNT, "warm-up messages");
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.pawl.sandbox;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -33,24 +32,13 @@ final class ScriptEngine {
     this.functionsByName = functionsByName;
   }
 
-  /** A script names its required export, and a WebAssembly binary starts with a zero byte. */
-  static boolean isScript(byte[] bytes) {
-    return bytes.length > 0 && bytes[0] != 0 && new String(bytes, ISO_8859_1).contains("onMessage");
-  }
-
   static String getResourceName(ExecutionLevel level) {
-    return switch (level) {
-      case START_FUNCTION, INITIALIZER -> "quickjs-1.wasm";
-      case SECOND_SCRIPT_ENGINE -> "quickjs-2.wasm";
-      case THIRD_SCRIPT_ENGINE -> "quickjs-3.wasm";
-    };
-  }
-
-  /** Returns whether {@code module} is a script of {@link ExecutionLevel#CURRENT}. Never blocks. */
-  @SuppressWarnings("ReferenceEquality") // Scripts share their engine's array.
-  static boolean usesCurrentEngine(CompiledModule module) {
-    ScriptEngine current = ENGINES_BY_RESOURCE.get(getResourceName(ExecutionLevel.CURRENT));
-    return current != null && current.engine.code() == module.code();
+    return "/dev/pawl/sandbox/"
+        + switch (level) {
+          case START_FUNCTION, INITIALIZER -> "quickjs-1.wasm";
+          case SECOND_SCRIPT_ENGINE -> "quickjs-2.wasm";
+          case THIRD_SCRIPT_ENGINE -> "quickjs-3.wasm";
+        };
   }
 
   static CompiledModule load(byte[] script, ExecutionLevel level, byte[] config)
@@ -80,7 +68,7 @@ final class ScriptEngine {
       WorkBudget budget = new WorkBudget(wasm.length);
       ModuleDefinition definition = new ModuleDecoder(budget).decode(wasm);
       return new ScriptEngine(
-          WasmRuntime.build(definition, budget, ExecutionLevel.INITIALIZER, new byte[0]),
+          ModuleBuilder.build(definition, budget, ExecutionLevel.INITIALIZER, new byte[0]),
           Map.copyOf(definition.exportedFunctions));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

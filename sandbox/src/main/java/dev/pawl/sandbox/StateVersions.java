@@ -52,7 +52,7 @@ public record StateVersions(int current, int oldest) {
   /** Searches a binary's text for a declaration, which earlier execution levels do not evaluate. */
   public static boolean isDeclaredIn(byte[] binary) {
     String text = new String(binary, ISO_8859_1);
-    return ScriptEngine.isScript(binary)
+    return ModuleFormat.isScript(binary)
         ? SCRIPT_EXPORT.matcher(text).find()
         : text.contains((char) CURRENT_EXPORT.length() + CURRENT_EXPORT + "\0");
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * <p>{@code -Dpawl.differential.scale=N} repeats each sequence with N times as many operands.
  */
 class InstructionChainTest {
+  private static final int CHAINS_PER_MODULE = 20_000;
   private static final int SCALE = Integer.getInteger("pawl.differential.scale", 1);
 
   private static final List<Operator> ALL = Operator.ALL;
@@ -31,7 +32,6 @@ class InstructionChainTest {
       select(operator -> operator.name().matches(".*(reinterpret.*|extend_i32_s)"));
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private int chainsPerModule = 20_000;
 
   private static List<Operator> select(Predicate<Operator> predicate) {
     return ALL.stream().filter(predicate).toList();
@@ -42,12 +42,6 @@ class InstructionChainTest {
     List<LeafKind> leafKinds = new ArrayList<>(List.of(LeafKind.values()));
     leafKinds.addAll(List.of(LeafKind.CONSTANT, LeafKind.MIXED, LeafKind.MIXED));
     compareChains(List.of(PRODUCERS, ALL), leafKinds, 32);
-  }
-
-  @Test
-  void everyTranslatedPairMatchesV8() throws Exception {
-    chainsPerModule = 500;
-    compareChains(List.of(PRODUCERS, ALL), List.of(LeafKind.MIXED), 32);
   }
 
   @Test
@@ -71,9 +65,9 @@ class InstructionChainTest {
     try (V8Oracle oracle = new V8Oracle()) {
       for (int round = 0; round < SCALE * leafKinds.size(); round++) {
         LeafKind leafKind = leafKinds.get(round % leafKinds.size());
-        for (int first = 0; first < chains.size(); first += chainsPerModule) {
+        for (int first = 0; first < chains.size(); first += CHAINS_PER_MODULE) {
           List<Chain> batch =
-              chains.subList(first, Math.min(first + chainsPerModule, chains.size()));
+              chains.subList(first, Math.min(first + CHAINS_PER_MODULE, chains.size()));
           ChainModule module = new ChainModule(batch, leafKind, runCount, random);
           oracle.assertSameResults(
               module.createGuest(), id -> leafKind + " " + module.describeCase(id));

@@ -38,20 +38,9 @@ class SpecSuiteTest {
   /** Instances by name; the latest is also under "". A skipped module's value is null. */
   private final Map<String, Instance> instances = new HashMap<>();
 
-  private boolean isTranslated;
-
-  @TestFactory
-  Stream<DynamicTest> compiledTierPassesEveryScript() throws IOException {
-    isTranslated = true;
-    return createScriptTests();
-  }
-
   @TestFactory
   Stream<DynamicTest> interpreterPassesEveryScript() throws IOException {
-    return createScriptTests();
-  }
 
-  private Stream<DynamicTest> createScriptTests() throws IOException {
     assumeTrue(Files.isDirectory(SUITE_DIRECTORY), SUITE_DIRECTORY + " is absent");
     List<Path> scripts;
     try (Stream<Path> files = Files.list(SUITE_DIRECTORY)) {
@@ -75,7 +64,7 @@ class SpecSuiteTest {
     for (JsonNode command : new ObjectMapper().readTree(json.toFile()).get("commands")) {
       try {
         String outcome = runCommand(command, json.getParent());
-        COUNTS.merge((isTranslated ? "compiled tier " : "interpreter ") + outcome, 1, Integer::sum);
+        COUNTS.merge(outcome, 1, Integer::sum);
       } catch (AssertionError | InvalidModuleException | RuntimeException e) {
         throw new AssertionError(script.getFileName() + " " + command + ": " + e, e);
       }
@@ -129,7 +118,7 @@ class SpecSuiteTest {
             ExecutionLevel.START_FUNCTION);
     Interpreter runner = new Interpreter(Arena.ofAuto());
     runner.reset(module);
-    runner.setTranslation(isTranslated ? Translations.translateAll(module) : null);
+
     return new Instance(definition, module, runner);
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -13,13 +12,11 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * Compares the interpreter and the compiled tier with V8, in a Node.js process.
+ * Compares the interpreter with V8, in a Node.js process.
  *
  * <p>Each {@code on_timer(id)} of a guest is one case, and ends with its only output or a trap.
  */
 final class V8Oracle implements AutoCloseable {
-  /** Only a small part of a larger guest would fit in a translation. */
-  private static final int MAX_TRANSLATED_BYTES = 256 << 10;
 
   /** Every function runs, and compiling each on its first call is many times slower. */
   private static final List<String> COMMAND =
@@ -42,8 +39,6 @@ final class V8Oracle implements AutoCloseable {
   /** Shared, so that each guest starts on the stale memory and registers of the last. */
   private final GuestExecutor executor = runtime.createExecutor();
 
-  private final Interpreter translatedExecutor = new Interpreter(Arena.ofAuto());
-
   /** Fails on the first callback whose result differs, and names it with {@code describeCase}. */
   void assertSameResults(Guest guest, IntFunction<String> describeCase)
       throws IOException, InvalidModuleException {
@@ -51,8 +46,7 @@ final class V8Oracle implements AutoCloseable {
     GuestModule module = runtime.load(guest.wasm());
     ByteBuffer reply = readBytes(readBytes(Integer.BYTES).getInt());
     RecordingHost host = new RecordingHost();
-    boolean isTranslated = guest.wasm().length <= MAX_TRANSLATED_BYTES;
-    translatedExecutor.setTranslation(isTranslated ? Translations.translateAll(module) : null);
+
     for (int id = 0; id < guest.callbackCount(); id++) {
       Trap trap = executor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
       byte[] actual = trap == null ? host.outputs.removeLast() : null;
@@ -61,16 +55,6 @@ final class V8Oracle implements AutoCloseable {
         fail(
             "%s: V8 gives %s, the sandbox %s",
             describeCase.apply(id), format(expected), format(actual));
-      }
-      if (!isTranslated) {
-        continue;
-      }
-      Trap translatedTrap =
-          translatedExecutor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
-      if (!String.valueOf(translatedTrap).equals(String.valueOf(trap))
-          || translatedExecutor.getFuelUsed() != executor.getFuelUsed()
-          || (trap == null && !Arrays.equals(host.outputs.removeLast(), expected))) {
-        fail("%s: the translation's output, trap or fuel differs", describeCase.apply(id));
       }
     }
     assertThat(reply.remaining()).as("bytes of further outputs").isZero();

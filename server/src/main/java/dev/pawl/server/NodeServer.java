@@ -279,10 +279,7 @@ public final class NodeServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             config.resources().getIoThreadCount(),
             Thread.ofPlatform().name("pawl-background-", 0).daemon().factory());
-    private final GuestRuntime guestRuntime =
-        config.resources().compilesScripts()
-            ? WasmRuntime.createWithCompiledTier(backgroundExecutor)
-            : new WasmRuntime();
+    private final GuestRuntime guestRuntime = new WasmRuntime();
 
     @Override
     public Clock getClock() {

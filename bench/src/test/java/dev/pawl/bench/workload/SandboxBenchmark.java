@@ -45,10 +45,7 @@ public final class SandboxBenchmark implements GuestHost {
   }
 
   private void runRounds() throws InvalidModuleException {
-    WasmRuntime runtime =
-        Boolean.getBoolean("pawl.compile")
-            ? WasmRuntime.createWithCompiledTier(Runnable::run)
-            : new WasmRuntime();
+    WasmRuntime runtime = new WasmRuntime();
     GuestModule[] modules = new GuestModule[states.length];
     long loadStartNanos = System.nanoTime();
     for (int i = 0; i < modules.length; i++) {

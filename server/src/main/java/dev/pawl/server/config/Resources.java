@@ -17,7 +17,6 @@ import java.util.OptionalLong;
  * @param instanceMemoryBytes the part of the heap past which instances are evicted
  * @param isHeapPretouched whether the JVM maps its whole heap when it starts
  * @param mayPinThreads whether a small machine's busiest threads are bound to CPUs
- * @param compilesScripts whether the JavaScript engine is translated to JVM bytecode
  * @param logBytes the cap on the WAL that recovery needs; empty for the storage's default
  * @param historyBytes the cap on replay history; empty for the storage's default
  */
@@ -28,7 +27,6 @@ public record Resources(
     long instanceMemoryBytes,
     boolean isHeapPretouched,
     boolean mayPinThreads,
-    boolean compilesScripts,
     OptionalLong logBytes,
     OptionalLong historyBytes,
     int historyHours) {
@@ -70,15 +68,6 @@ public record Resources(
   private static final List<String> JUMP_TABLE_OPTIONS =
       List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-UseSwitchProfiling");
 
-  /**
-   * The translated JavaScript engine has methods of up to 64 KB, which HotSpot would not compile.
-   */
-  private static final List<String> LARGE_METHOD_OPTIONS =
-      List.of(
-          "-XX:-DontCompileHugeMethods",
-          "-XX:MaxNodeLimit=240000",
-          "-XX:NodeLimitFudgeFactor=6000");
-
   static Resources parse(Settings settings) {
     int coreCount =
         settings
@@ -100,16 +89,8 @@ public record Resources(
           "instance-memory-mib %d exceeds %d, the most that memory-mib %d allows"
               .formatted(instanceMemoryBytes / MIB, heapBytes * 3 / 4 / MIB, memoryBytes / MIB));
     }
-    // Makes scripts' callbacks several times faster, so turn it on where they take much of a node's
-    // CPU. It is off because the interpreter is the smaller sandbox, and has no warm-up; see
-    // journal/compiled-tier.md.
-    boolean compilesScripts =
-        settings.find("compile-scripts", Settings::parseBoolean).orElse(false);
-    if (compilesScripts && memoryBytes < SMALL_FOOTPRINT_BYTES) {
-      throw settings.createError(
-          "compile-scripts needs a memory-mib of %d or more, but it is %d"
-              .formatted(SMALL_FOOTPRINT_BYTES / MIB, memoryBytes / MIB));
-    }
+    // Has no effect, and is accepted so that the files of release 0.2.0 load.
+    var _ = settings.find("compile-scripts", Settings::parseBoolean);
     return new Resources(
         coreCount,
         loopCount,
@@ -117,7 +98,6 @@ public record Resources(
         instanceMemoryBytes,
         settings.find("pretouch-heap", Settings::parseBoolean).orElse(false),
         settings.find("pin-threads", Settings::parseBoolean).orElse(true),
-        compilesScripts,
         findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
@@ -188,9 +168,7 @@ public record Resources(
       options.add("-XX:MaxTenuringThreshold=1");
       options.addAll(NO_SPECULATION_OPTIONS);
       options.addAll(JUMP_TABLE_OPTIONS);
-      if (compilesScripts) {
-        options.addAll(LARGE_METHOD_OPTIONS);
-      }
+
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
         if (isSmallHeap()) {
