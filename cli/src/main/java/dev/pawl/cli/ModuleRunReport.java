@@ -3,7 +3,7 @@ package dev.pawl.cli;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.PartitionRequest.Timer;
-import dev.pawl.sandbox.GuestExecutor;
+import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.time.Instant;

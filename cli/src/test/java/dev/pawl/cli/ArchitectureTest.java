@@ -46,6 +46,8 @@ class ArchitectureTest {
           """
           protocol         | protocol
           sandbox          | protocol
+          sandbox.api      | protocol
+          sandbox.verifier | protocol
           storage          | protocol
           replication      | protocol storage
           engine           | protocol sandbox storage replication

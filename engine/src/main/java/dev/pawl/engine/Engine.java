@@ -22,7 +22,7 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
-import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

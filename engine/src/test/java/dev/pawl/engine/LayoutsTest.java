@@ -14,7 +14,7 @@ import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.sandbox.StateVersions;
+import dev.pawl.sandbox.api.StateVersions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -20,7 +20,7 @@ import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
 import dev.pawl.protocol.PartitionRequest.VersionsInUse;
 import dev.pawl.protocol.Rollout;
-import dev.pawl.sandbox.StateVersions;
+import dev.pawl.sandbox.api.StateVersions;
 import java.util.List;
 import java.util.stream.Stream;
 

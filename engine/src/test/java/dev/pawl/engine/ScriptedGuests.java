@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.runtime.ModuleProvider;
 import dev.pawl.protocol.CodeId;
-import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.ExecutionLevel;
-import dev.pawl.sandbox.GuestExecutor;
-import dev.pawl.sandbox.GuestHost;
-import dev.pawl.sandbox.GuestModule;
-import dev.pawl.sandbox.GuestRuntime;
-import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestHost;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.sandbox.api.Trap;
 import java.util.List;
 
 /**

@@ -13,7 +13,7 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
-import dev.pawl.sandbox.StateVersions;
+import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

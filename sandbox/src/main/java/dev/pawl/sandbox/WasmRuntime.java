@@ -1,5 +1,16 @@
 package dev.pawl.sandbox;
 
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.ModuleFormat;
+import dev.pawl.sandbox.decode.ModuleDecoder;
+import dev.pawl.sandbox.decode.WorkBudget;
+import dev.pawl.sandbox.interpreter.Interpreter;
+import dev.pawl.sandbox.loader.ModuleBuilder;
+import dev.pawl.sandbox.script.ScriptEngine;
 import java.lang.foreign.Arena;
 
 /**

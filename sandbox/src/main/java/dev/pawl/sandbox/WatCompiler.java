@@ -3,6 +3,8 @@ package dev.pawl.sandbox;
 import static java.util.Objects.requireNonNull;
 
 import com.dylibso.chicory.wabt.Wat2Wasm;
+import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;

@@ -3,6 +3,10 @@ package dev.pawl.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.Trap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,12 @@
 package dev.pawl.sandbox;
 
 import static dev.pawl.sandbox.Operator.TYPES;
-import static dev.pawl.sandbox.ValueType.F32;
-import static dev.pawl.sandbox.ValueType.I32;
+import static dev.pawl.sandbox.code.ValueType.F32;
+import static dev.pawl.sandbox.code.ValueType.I32;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pawl.sandbox.Chain.LeafKind;
+import dev.pawl.sandbox.code.ValueType;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;

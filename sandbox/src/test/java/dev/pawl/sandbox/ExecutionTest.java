@@ -1,10 +1,16 @@
 package dev.pawl.sandbox;
 
-import static dev.pawl.sandbox.GuestExecutor.DEFAULT_FUEL_LIMIT;
 import static dev.pawl.sandbox.Guests.load;
+import static dev.pawl.sandbox.api.GuestExecutor.DEFAULT_FUEL_LIMIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.Trap;
+import dev.pawl.sandbox.interpreter.DispatchLoop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.Attributes;

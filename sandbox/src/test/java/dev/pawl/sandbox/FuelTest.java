@@ -2,6 +2,11 @@ package dev.pawl.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.interpreter.CodePrefetcher;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,5 +1,7 @@
 package dev.pawl.sandbox;
 
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,8 @@ package dev.pawl.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.sandbox.Chain.LeafKind;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestModule;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;

@@ -2,6 +2,9 @@ package dev.pawl.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import org.junit.jupiter.api.Test;
 
 class LoadedBytesTest {

@@ -3,6 +3,9 @@ package dev.pawl.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import java.io.ByteArrayOutputStream;
 import java.util.HexFormat;
 import java.util.Map;

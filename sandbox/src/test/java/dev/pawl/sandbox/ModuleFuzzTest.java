@@ -3,6 +3,10 @@ package dev.pawl.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,11 @@
 package dev.pawl.sandbox;
 
-import static dev.pawl.sandbox.ValueType.F32;
-import static dev.pawl.sandbox.ValueType.F64;
-import static dev.pawl.sandbox.ValueType.I32;
-import static dev.pawl.sandbox.ValueType.I64;
+import static dev.pawl.sandbox.code.ValueType.F32;
+import static dev.pawl.sandbox.code.ValueType.F64;
+import static dev.pawl.sandbox.code.ValueType.I32;
+import static dev.pawl.sandbox.code.ValueType.I64;
 
+import dev.pawl.sandbox.code.ValueType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;

@@ -1,5 +1,9 @@
 package dev.pawl.sandbox;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.Trap;
 import java.nio.ByteBuffer;
 import java.util.List;
 

@@ -2,12 +2,14 @@ package dev.pawl.sandbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.sandbox.api.GuestHost;
+import dev.pawl.sandbox.api.Trap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** An in-memory host that records a guest's effects. */
-final class RecordingHost implements GuestHost {
+public final class RecordingHost implements GuestHost {
   static final long NOW_MILLIS = 1_700_000_000_000L;
   static final long RANDOM_VALUE = -2;
 

@@ -3,6 +3,9 @@ package dev.pawl.sandbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,6 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.Trap;
+import dev.pawl.sandbox.interpreter.CompiledModule;
+import dev.pawl.sandbox.script.ScriptEngine;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;

@@ -3,6 +3,11 @@ package dev.pawl.sandbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.Trap;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.stream.Collectors;

@@ -1,5 +1,6 @@
 package dev.pawl.sandbox;
 
+import dev.pawl.sandbox.code.ValueType;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;

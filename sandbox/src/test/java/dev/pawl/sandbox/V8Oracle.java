@@ -4,6 +4,11 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.Trap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

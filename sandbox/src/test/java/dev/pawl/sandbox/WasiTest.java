@@ -2,6 +2,13 @@ package dev.pawl.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.Trap;
+import dev.pawl.sandbox.code.ValueType;
+import dev.pawl.sandbox.code.WasiFunction;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;

@@ -1,18 +1,19 @@
 package dev.pawl.sandbox;
 
+import dev.pawl.sandbox.code.ValueType;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** Writes the binary format, for guests that are too large to translate from text. */
-final class WasmWriter extends ByteArrayOutputStream {
+public final class WasmWriter extends ByteArrayOutputStream {
   WasmWriter writeHex(String hex) {
     writeBytes(HexFormat.of().parseHex(hex));
     return this;
   }
 
   /** Writes signed LEB128, which is also valid as unsigned LEB128 if it is not negative. */
-  WasmWriter writeNumber(long value) {
+  public WasmWriter writeNumber(long value) {
     long remaining = value;
     for (; remaining < -64 || remaining >= 64; remaining >>= 7) {
       write((int) remaining | 0x80);
@@ -37,7 +38,7 @@ final class WasmWriter extends ByteArrayOutputStream {
     };
   }
 
-  WasmWriter writeName(String name) {
+  public WasmWriter writeName(String name) {
     byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
     writeNumber(bytes.length).writeBytes(bytes);
     return this;
@@ -52,7 +53,7 @@ final class WasmWriter extends ByteArrayOutputStream {
     return writeNumber(contents.size()).writeAll(contents);
   }
 
-  WasmWriter writeSection(int id, WasmWriter contents) {
+  public WasmWriter writeSection(int id, WasmWriter contents) {
     return writeNumber(id).writeSized(contents);
   }
 }

@@ -1,12 +1,12 @@
 package dev.pawl.bench.workload;
 
-import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.GuestExecutor;
-import dev.pawl.sandbox.GuestHost;
-import dev.pawl.sandbox.GuestModule;
-import dev.pawl.sandbox.InvalidModuleException;
-import dev.pawl.sandbox.Trap;
 import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestHost;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.Trap;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -15,8 +15,7 @@ import java.util.SplittableRandom;
  * Times the sandbox alone, on one thread, with a host that only copies bytes.
  *
  * <p>The arguments are a workload, a first tenant and a tenant count, up to 3,000 tenants in all.
- * Each callback's tenant is drawn uniformly. {@code -Dpawl.compile=true} turns on the compiled
- * tier, which needs about {@code -Dpawl.rounds=200} to warm up.
+ * Each callback's tenant is drawn uniformly.
  */
 public final class SandboxBenchmark implements GuestHost {
   private static final int ROUND_COUNT = Integer.getInteger("pawl.rounds", 15);

@@ -13,7 +13,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,7 +1,7 @@
 package dev.pawl.cli.demo;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;

@@ -20,7 +20,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.WireReader;
-import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.sandbox.api.ExecutionLevel;
 import java.util.List;
 
 /**

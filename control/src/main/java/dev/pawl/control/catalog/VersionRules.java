@@ -5,7 +5,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.sandbox.StateVersions;
+import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

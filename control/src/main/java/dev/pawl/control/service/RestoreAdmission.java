@@ -9,7 +9,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.sandbox.api.ExecutionLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -36,7 +36,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.TokenSecrets;
-import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.sandbox.api.ExecutionLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

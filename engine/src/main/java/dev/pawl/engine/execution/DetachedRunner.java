@@ -7,7 +7,7 @@ import dev.pawl.engine.runtime.ActiveModule;
 import dev.pawl.engine.runtime.LoopServices;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
-import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.api.GuestModule;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

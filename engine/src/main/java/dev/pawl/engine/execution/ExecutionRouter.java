@@ -7,7 +7,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.api.Trap;
 
 /** Routes the sends of one {@link Execution}. Mutable, for reuse. */
 public final class ExecutionRouter implements Router {

@@ -12,7 +12,7 @@ import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
-import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.api.Trap;
 
 /** Runs the steps of {@link Execution}s in slices of fuel, and charges their tenants. */
 final class ExecutionRunner {

@@ -1,6 +1,6 @@
 package dev.pawl.engine.guest;
 
-import static dev.pawl.sandbox.Trap.checkRange;
+import static dev.pawl.sandbox.api.Trap.checkRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.log.Checkpoint;
@@ -13,11 +13,11 @@ import dev.pawl.engine.log.Timers;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.GuestExecutor;
-import dev.pawl.sandbox.GuestHost;
-import dev.pawl.sandbox.GuestModule;
-import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestHost;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.Trap;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one callback at a time on one thread, and encodes its effects without applying them. */

@@ -1,7 +1,7 @@
 package dev.pawl.engine.guest;
 
-import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestModule;
 
 /**
  * Stands for a version that instances are on, and that an accepted loss removed from the catalog.

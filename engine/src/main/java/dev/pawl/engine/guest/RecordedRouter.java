@@ -6,7 +6,7 @@ import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Router;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.WireReader;
-import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.api.Trap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

@@ -2,7 +2,7 @@ package dev.pawl.engine.log;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 
 /**
  * The result of a callback, before it is logged. It depends on no entry, so that any later one can

@@ -3,7 +3,7 @@ package dev.pawl.engine.log;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 
 /**
  * Translates the entries that release 0.1.0 wrote, so that all other code reads one format. What it

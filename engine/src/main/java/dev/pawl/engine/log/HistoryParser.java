@@ -8,7 +8,7 @@ import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.WireReader;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.pawl.engine.log;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.pawl.engine.log;
 
 import dev.pawl.protocol.Bytes;
-import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.Trap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

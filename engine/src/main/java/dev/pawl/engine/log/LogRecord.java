@@ -1,7 +1,7 @@
 package dev.pawl.engine.log;
 
 import dev.pawl.protocol.WireReader;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 
 /**
  * The decoded fields of a record; see {@link RecordType}. A field keeps its value until a later

@@ -1,6 +1,6 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.api.Trap;
 
 /** Resolves a callback's {@code send} calls. Its answers are logged, so that a replay has them. */
 public interface Router {

@@ -11,7 +11,7 @@ import dev.pawl.engine.state.memory.QueueBudget;
 import dev.pawl.engine.timers.RefusalNotices;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Pool;
-import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.random.RandomGenerator;
 
 /** What all partitions of one event loop share. */

@@ -1,8 +1,8 @@
 package dev.pawl.engine.runtime;
 
 import dev.pawl.protocol.CodeId;
-import dev.pawl.sandbox.GuestModule;
-import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the compiled form of the catalog's modules. Thread-safe. */

@@ -20,7 +20,7 @@ import dev.pawl.engine.state.memory.ResourceUsage;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.Replica;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 
 /** Applies the records that change one instance, and keeps usage and wake-ups in step with it. */
 final class InstanceRecordApplier {

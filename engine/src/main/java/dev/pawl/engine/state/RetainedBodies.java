@@ -7,7 +7,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 import dev.pawl.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;

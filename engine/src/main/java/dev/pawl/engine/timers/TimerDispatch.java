@@ -22,7 +22,7 @@ import dev.pawl.engine.state.instances.Wakeups;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.StoredQuota;
 import dev.pawl.replication.GatedAction;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 

@@ -2,7 +2,7 @@ package dev.pawl.engine.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.api.Callback;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -24,7 +24,7 @@ import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -6,7 +6,7 @@ import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.Pool;
-import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;

@@ -11,7 +11,7 @@ import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
-import dev.pawl.sandbox.StateVersions;
+import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -9,7 +9,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.server.local.ClientGroup;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.verify.faults.Violations.Guarantee;

@@ -1,7 +1,7 @@
 package dev.pawl.verify.rollout;
 
-import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
+import dev.pawl.sandbox.api.InvalidModuleException;
 
 /**
  * A build of the guest. It counts a key's messages, and emits that count, its own number and the

@@ -1,7 +1,7 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

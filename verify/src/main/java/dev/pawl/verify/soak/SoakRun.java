@@ -4,7 +4,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;

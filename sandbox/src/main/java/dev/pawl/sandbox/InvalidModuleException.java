@@ -1,8 +1,0 @@
-package dev.pawl.sandbox;
-
-/** A module is malformed, invalid, over a limit, or uses a feature that the message names. */
-public final class InvalidModuleException extends Exception {
-  public InvalidModuleException(String reason) {
-    super(reason);
-  }
-}
