@@ -11,8 +11,13 @@ import java.util.List;
 record Outcome(List<ByteBuffer> outputs, List<String> events, String trapMessage, long fuelUsed) {
   /** Runs {@code on_timer(0)} to its end, in slices. */
   static Outcome run(GuestExecutor executor, GuestModule module, long fuelLimit, long sliceFuel) {
+    return run(executor, module, 0, fuelLimit, sliceFuel);
+  }
+
+  static Outcome run(
+      GuestExecutor executor, GuestModule module, int timerId, long fuelLimit, long sliceFuel) {
     RecordingHost host = new RecordingHost();
-    boolean hasEnded = executor.start(module, Callback.TIMER, 0, fuelLimit, sliceFuel, host);
+    boolean hasEnded = executor.start(module, Callback.TIMER, timerId, fuelLimit, sliceFuel, host);
     while (!hasEnded) {
       hasEnded = executor.resume(sliceFuel);
     }

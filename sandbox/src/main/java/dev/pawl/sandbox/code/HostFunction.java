@@ -7,9 +7,8 @@ import static dev.pawl.sandbox.code.ValueType.I64;
 import java.util.List;
 
 /** The functions of Pawl's own ABI. */
-@SuppressWarnings("ImmutableEnumChecker")
-public // FunctionType holds unmodifiable lists.
-enum HostFunction implements ImportedFunction {
+@SuppressWarnings("ImmutableEnumChecker") // FunctionType holds unmodifiable lists.
+public enum HostFunction implements ImportedFunction {
   INPUT_SIZE("pawl.input_size", List.of(), List.of(I32)),
   INPUT_READ("pawl.input_read", List.of(I32, I32, I32), List.of()),
   KEY_READ("pawl.key_read", List.of(I32, I32), List.of(I32)),

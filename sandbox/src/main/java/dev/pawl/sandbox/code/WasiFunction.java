@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.Locale;
 
 /** The functions of WASI preview 1. All but {@code proc_exit} return an error number. */
-@SuppressWarnings("ImmutableEnumChecker")
-public // The list is unmodifiable.
-enum WasiFunction implements ImportedFunction {
+@SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
+public enum WasiFunction implements ImportedFunction {
   ARGS_GET(I32, I32),
   ARGS_SIZES_GET(I32, I32),
   ENVIRON_GET(I32, I32),

@@ -104,9 +104,8 @@ public final class Interpreter implements GuestExecutor {
   }
 
   /** Restores the module's initial memory and globals. */
-  @SuppressWarnings("ReferenceEquality")
-  public // Storing a reference costs a write barrier.
-  void reset(CompiledModule module) {
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a write barrier.
+  public void reset(CompiledModule module) {
     long[] globals = module.globals();
     if (globals.length > machine.globals.length) {
       machine.globals = new long[globals.length];
@@ -157,7 +156,6 @@ public final class Interpreter implements GuestExecutor {
     machine.startSlice(sliceFuel);
     boolean hasEnded = true;
     try {
-
       if (suspension == null) {
         int entry = machine.pc;
         machine.chargeBytes((long) module.globals().length * Long.BYTES);

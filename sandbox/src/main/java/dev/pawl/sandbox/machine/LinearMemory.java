@@ -47,9 +47,8 @@ public final class LinearMemory {
     return sizeBytes / PAGE_BYTES;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  public // Storing a reference costs a write barrier.
-  void reset(MemoryImage newImage, int pageCount) {
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a write barrier.
+  public void reset(MemoryImage newImage, int pageCount) {
     for (int i = 0; i < mappedCount; i++) {
       isMapped[mappedBlocks[i]] = false;
     }

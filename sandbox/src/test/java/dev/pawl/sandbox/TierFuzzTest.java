@@ -1,0 +1,56 @@
+package dev.pawl.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Compares each tier, under fuel limits and slices that end anywhere, with one slice of the
+ * interpreter. {@code -Dpawl.differential.scale=N} runs N times as many seeds, from {@code
+ * -Dpawl.differential.seed}.
+ */
+class TierFuzzTest {
+  private static final int SEED_COUNT = 300 * Integer.getInteger("pawl.differential.scale", 1);
+  private static final long FIRST_SEED = Long.getLong("pawl.differential.seed", 0);
+  private static final int CASES_PER_SEED = 40;
+  private static final long MAX_FUEL = 100_000;
+
+  @ParameterizedTest
+  @EnumSource
+  void randomModulesHaveTheSameOutputsTrapsAndFuel(Tier tier) throws Exception {
+    GuestExecutor reference = Tier.INTERPRETER.createExecutor();
+    GuestExecutor executor = tier.createExecutor();
+    long trapCount = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      ExecutionLevel level = seed % 3 == 0 ? ExecutionLevel.INITIALIZER : ExecutionLevel.CURRENT;
+      GuestModule module =
+          new WasmRuntime().load(new RandomModule(seed).createBinary(), level, new byte[0]);
+      SplittableRandom random = new SplittableRandom(seed);
+      for (int id = 0; id < CASES_PER_SEED; id++) {
+        long fuelLimit = MAX_FUEL;
+        Outcome expected = Outcome.run(reference, module, id, fuelLimit, fuelLimit);
+        trapCount += expected.trapMessage().isEmpty() ? 0 : 1;
+        if (id % 8 == 7) {
+          fuelLimit = expected.fuelUsed() - random.nextLong(id % 16 == 7 ? 3 : expected.fuelUsed());
+          expected = Outcome.run(reference, module, id, fuelLimit, fuelLimit);
+        }
+        long sliceFuel = random.nextBoolean() ? fuelLimit : random.nextLong(300);
+        Outcome actual = Outcome.run(executor, module, id, fuelLimit, sliceFuel);
+        if (!actual.equals(expected)) {
+          fail(
+              "seed %d, id %d, fuelLimit %d, sliceFuel %d: expected %s but got %s",
+              seed, id, fuelLimit, sliceFuel, expected, actual);
+        }
+      }
+    }
+    assertThat((double) trapCount / SEED_COUNT / CASES_PER_SEED)
+        .as("the share of cases that trap")
+        .isBetween(0.05, 0.5);
+  }
+}
