@@ -91,7 +91,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [fatigue-edge](bug-fatigue-edge.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakRaiseNoCertainLimit` |
 | [stale-marker](proven-restarts.md#open-stale-marker) | fixed on one machine; open with two | `MarkerFileTest.returnFromAnotherDataDirectoryIsNotProven`, `ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` (fails) |
 | [omitted-inputs](complete-replicas.md#open-omitted-inputs) | open | `OmittedInputsCopyTest` (fails) |
-| [forwarded-silence](refusal-notices.md) | open | `TimeTest.forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert` (fails) |
+| [forwarded-silence](pipeline-holds.md) | fixed | `SilenceAlertPropertyTest.onlyTheSilentKeyAlertsInLaterStages`, `TimeTest.forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert` |
 | [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history11/01](bug-history11-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` |

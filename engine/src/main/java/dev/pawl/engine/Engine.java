@@ -18,6 +18,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
+import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.replication.Replica;
@@ -26,7 +27,6 @@ import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -79,13 +79,13 @@ public final class Engine implements StateMachine.Factory {
   }
 
   /** See {@link RefusalNotices#setReporter}. */
-  public void setRefusalReporter(IntConsumer reporter) {
+  public void setRefusalReporter(Consumer<RefusalScope> reporter) {
     loop.notices().setReporter(reporter);
   }
 
   public void holdTimers(HoldTimers notice) {
     loop.scheduler().readClock();
-    loop.notices().addHolds(notice.scopes(), loop.scheduler().getNowNanos());
+    loop.notices().addNotice(notice.scopes(), loop.scheduler().getNowNanos());
     forEachLeader(leader -> leader.onRefusalNotice(notice));
   }
 

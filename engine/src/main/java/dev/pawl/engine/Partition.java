@@ -10,6 +10,7 @@ import dev.pawl.engine.state.LostInstances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.instances.LoggedStates;
+import dev.pawl.engine.timers.PipelineHolds;
 import dev.pawl.engine.timers.TimerHold;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
@@ -33,6 +34,7 @@ final class Partition implements StateMachine {
   private final LoggedStates loggedStates;
   private final RecordApplier applier;
   private final TimerHold timerHold;
+  private final PipelineHolds pipelineHolds;
   private final ProgressWatchdog watchdog = new ProgressWatchdog();
   private final BackupCut backupCut;
   private final ApplyThrottle throttle;
@@ -61,6 +63,7 @@ final class Partition implements StateMachine {
     loggedStates = state.getInstances().getLoggedStates();
     lastSweepNanos = loop.scheduler().getNowNanos();
     lastRemovalCheckNanos = lastSweepNanos;
+    pipelineHolds = new PipelineHolds(replica, state, loop.directory(), loop.notices());
     timerHold = new TimerHold(state, loop.clock().getMonotonicNanos());
   }
 
@@ -184,6 +187,7 @@ final class Partition implements StateMachine {
 
   void startTurn(long epochMillis) {
     backupCut.closeIfExpired();
+    pipelineHolds.reportDelays(leader != null, loop.scheduler().getNowNanos());
     chargeTables(state.getTableBytes() + (leader == null ? 0 : leader.getGuestLogBytes()));
     if (leader != null) {
       leader.prepareQueuedWork();
@@ -238,7 +242,9 @@ final class Partition implements StateMachine {
   public void onLeadershipGained() {
     loggedStates.checkResolved();
     timerHold.onLeadershipGained(loop.clock().getMonotonicNanos(), loop.clock().getEpochMillis());
-    leader = new Leader(id, replica, state, applier, timerHold, watchdog, backupCut, loop);
+    leader =
+        new Leader(
+            id, replica, state, applier, timerHold, pipelineHolds, watchdog, backupCut, loop);
   }
 
   @Override

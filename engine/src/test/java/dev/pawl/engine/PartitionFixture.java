@@ -15,6 +15,8 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
+import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
@@ -34,8 +36,10 @@ import dev.pawl.storage.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -55,6 +59,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   private final Map<Long, byte[]> repliesByRequestId = new HashMap<>();
   private final Map<Integer, Long> lastSequencesByStreamId = new HashMap<>();
   final Deque<byte[]> forwardFrames = new ArrayDeque<>();
+  private final Set<RefusalScope> reportedScopes = new LinkedHashSet<>();
   Predicate<byte[]> isForwardFrameLost = _ -> false;
   private final Supplier<EngineConfig> configFactory;
   Principal principal = Principal.OPERATOR;
@@ -152,6 +157,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
         new Engine(
             configFactory.get(), this, new SplittableRandom(lastRequestId), guests, guests, this);
     created.setDefinitions(catalog);
+    created.setRefusalReporter(reportedScopes::add);
     return created;
   }
 
@@ -180,6 +186,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
       for (int remaining = forwardFrames.size(); remaining > 0; remaining--) {
         engine.onClientFrame(new ForwardSession(1, this), forwardFrames.remove());
       }
+      deliverNotice();
       engine.endTurn();
       if (follower != null) {
         runFollowerTurn();
@@ -188,6 +195,17 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
       replica.runStoreCallbacks();
       if (isFlushEnabled && replica.isFlushRequested) {
         flush();
+      }
+    }
+  }
+
+  private void deliverNotice() {
+    if (!reportedScopes.isEmpty()) {
+      HoldTimers notice = new HoldTimers(List.copyOf(reportedScopes));
+      reportedScopes.clear();
+      engine.holdTimers(notice);
+      if (follower != null) {
+        followerEngine.holdTimers(notice);
       }
     }
   }
@@ -366,7 +384,13 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   }
 
   List<String> readOutputs() {
-    return call(new ReadOutputs(1, null, PartitionRequest.STORED_CURSOR, 0)).outputs().stream()
+    return readOutputs(1);
+  }
+
+  List<String> readOutputs(int streamId) {
+    return call(new ReadOutputs(streamId, null, PartitionRequest.STORED_CURSOR, 0))
+        .outputs()
+        .stream()
         .map(output -> new String(output.payload(), UTF_8))
         .toList();
   }

@@ -59,6 +59,70 @@ class QuotaDeadlockTest {
     assertThat(getTotal()).isEqualTo(60);
   }
 
+  @ParameterizedTest
+  @CsvSource({"INSTANCE_COUNT, 4", "TIMER_COUNT, 4", "STATE_BYTES, 500"})
+  void messagesOverdrawAQuotaThatOnlyAlertsFree(Kind kind, long limit) {
+    setQuotas(new Limit(kind, limit), new Limit(Kind.BACKLOG_BYTES, 100_000));
+    // Each trip has three reports, so every resident instance has one waiting behind a new key.
+    send(createTripReports(20, 3, 100));
+
+    fixture.runFor(13_000);
+    assertThat(getTotal()).isEqualTo(60);
+    assertThat(fixture.send(1, "vehicle", COUNT)).startsWith("QUOTA_EXCEEDED");
+    assertThat(fixture.send(2, "other", "size 1")).isEqualTo("APPLIED");
+    fixture.restart();
+    fixture.runFor(30_000);
+
+    assertThat(countAlerts()).as("one alert for each trip").isEqualTo(20);
+    assertThat(send(COUNT)).isOne();
+  }
+
+  @Test
+  void clientsThatKeepSendingDoNotEnlargeAnOverdraft() {
+    setQuotas(new Limit(Kind.INSTANCE_COUNT, 4));
+    int appliedCount = 0;
+    for (int index = 0; index < 2_400; index++) {
+      appliedCount += send("size 1; send next trip" + index + " " + createTripScript(100));
+      fixture.runFor(50);
+    }
+    assertThat(appliedCount).as("messages of the first 11 s").isBetween(200, 220);
+    assertThat(getTotal()).isEqualTo(appliedCount);
+
+    fixture.runFor(30_000);
+
+    assertThat(countAlerts()).isEqualTo(appliedCount);
+  }
+
+  @Test
+  void overdraftEndsAtItsBoundWithNoAlert() {
+    setQuotas(new Limit(Kind.STATE_BYTES, 1_000), new Limit(Kind.BACKLOG_BYTES, 100_000));
+    send(createTripReports(100, 1, 60_000));
+
+    fixture.runFor(60_000);
+
+    assertThat(getUsage(NEXT_STREAM_ID).stateBytes()).isBetween(1_800_000L, 1_920_000L);
+    assertThat(countAlerts()).isZero();
+    setQuotas();
+    fixture.runFor(30_000);
+    assertThat(countAlerts()).isEqualTo(100);
+  }
+
+  private static String createTripReports(int tripCount, int reportCount, int stateBytes) {
+    return IntStream.range(0, tripCount * reportCount)
+        .mapToObj(
+            index -> "send next trip" + index % tripCount + " " + createTripScript(stateBytes))
+        .collect(joining(";"));
+  }
+
+  private static String createTripScript(int stateBytes) {
+    return "size %d,timer %d 300,%s"
+        .formatted(stateBytes, ScriptedGuests.ALERTING_EXPIRY_TIMER_ID, COUNT);
+  }
+
+  private int countAlerts() {
+    return fixture.readOutputs(NEXT_STREAM_ID).size();
+  }
+
   @Test
   void deadLettersThatFullOutboxesWaitForCanBeResubmitted() {
     setQuotas(new Limit(Kind.BACKLOG_BYTES, 1_000));

@@ -27,6 +27,9 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   /** Deletes its instance. A timer with a higher id forwards a message and sets the id below it. */
   static final int EXPIRING_TIMER_ID = 10_000;
 
+  /** Deletes its instance, and emits {@code expired}. */
+  static final int ALERTING_EXPIRY_TIMER_ID = 9_999;
+
   private record Module(String upgradeScript) implements GuestModule {
     @Override
     public boolean hasCallback(Callback callback) {
@@ -118,6 +121,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
     }
     return switch (id) {
       case EXPIRING_TIMER_ID -> "size 0";
+      case ALERTING_EXPIRY_TIMER_ID -> "size 0; emit expired";
       case 100 -> "append T; emit T";
       case 199 -> "timer 100 1000";
       case 101 -> "timer 101 0";

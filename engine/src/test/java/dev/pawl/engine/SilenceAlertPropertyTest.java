@@ -1,5 +1,7 @@
 package dev.pawl.engine;
 
+import static dev.pawl.engine.FakeCatalog.LAST_STREAM_ID;
+import static dev.pawl.engine.FakeCatalog.NEXT_STREAM_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ModuleDefinition.Version;
@@ -13,7 +15,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A key whose sender keeps retrying gets no silence alert, whatever refuses its messages. */
+/**
+ * A key whose sender keeps retrying gets no silence alert, whatever refuses or delays its messages,
+ * in the stream that it sends to and in the later stages of a pipeline.
+ */
 class SilenceAlertPropertyTest {
   private static final long STEP_MILLIS = 50;
   private static final long REPORT_INTERVAL_MILLIS = 500;
@@ -26,6 +31,7 @@ class SilenceAlertPropertyTest {
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
   private final List<Tracker> trackers =
       IntStream.range(0, 3).mapToObj(index -> new Tracker("tracker-" + index)).toList();
+  private String report = REPORT;
   private SplittableRandom random;
   private long lastSequence;
 
@@ -37,12 +43,32 @@ class SilenceAlertPropertyTest {
   @MethodSource("listSeeds")
   void onlyTheSilentKeyAlerts(int seed) {
     random = new SplittableRandom(seed);
-    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
+    fixture.changeCatalog(catalog -> catalog.resetModule(NEXT_STREAM_ID));
     fixture.sendSequenced("silent", ++lastSequence, "size 10; timer 2 5000");
-    runTrackers(1_000);
+    runFaults(this::startFault);
 
+    assertThat(fixture.readOutputs()).as("alerts").containsExactly("timer2");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void onlyTheSilentKeyAlertsInLaterStages(int seed) {
+    random = new SplittableRandom(seed);
+    fixture.catalog.resetModule(NEXT_STREAM_ID);
+    fixture.changeCatalog(catalog -> catalog.resetModule(LAST_STREAM_ID));
+    String stageScript = "size 10,timer 1 2000";
+    report = "send next KEY " + stageScript + ",send last KEY size 10,send last KEY timer 1 2000";
+    fixture.sendSequenced("silent", ++lastSequence, "send next silent size 10,timer 2 5000");
+    runFaults(random.nextInt(4) == 0 ? this::startFault : this::startForwardingFault);
+
+    assertThat(fixture.readOutputs(NEXT_STREAM_ID)).as("second stage").containsExactly("timer2");
+    assertThat(fixture.readOutputs(LAST_STREAM_ID)).as("third stage").isEmpty();
+  }
+
+  private void runFaults(Runnable faultStarter) {
+    runTrackers(1_000);
     for (int round = 0; round < 6; round++) {
-      IntStream.range(0, random.nextInt(1, 3)).forEach(_ -> startFault());
+      IntStream.range(0, random.nextInt(1, 3)).forEach(_ -> faultStarter.run());
       runTrackers(random.nextBoolean() ? random.nextInt(600) : random.nextInt(15_000));
       restartAtRandom();
       endFaults();
@@ -51,8 +77,23 @@ class SilenceAlertPropertyTest {
       runTrackers(random.nextInt(12_000));
     }
     runTrackers(25_000);
+  }
 
-    assertThat(fixture.readOutputs()).as("alerts").containsExactly("timer2");
+  private void startForwardingFault() {
+    switch (random.nextInt(5)) {
+      case 0 -> fixture.isForwardFrameLost = _ -> true;
+      case 1 -> fixture.changeCatalog(catalog -> catalog.setHeld(NEXT_STREAM_ID, true));
+      case 2 -> {
+        setQuota(Quotas.Kind.INSTANCE_COUNT, 2);
+        submitMessages(1, "silent", "send next key-" + lastSequence + " size 1");
+      }
+      case 3 -> {
+        // Every message is applied, but the trackers' messages are far behind in the outbox.
+        setQuota(Quotas.Kind.MESSAGES_PER_SECOND, 50);
+        submitMessages(2, "silent", "send next busy size 1;".repeat(200) + "log sent");
+      }
+      default -> startFault();
+    }
   }
 
   private void startFault() {
@@ -102,6 +143,8 @@ class SilenceAlertPropertyTest {
     fixture.replica.hasCapacity = true;
     fixture.replica.isOutOfSpace = false;
     fixture.replica.tenantLimitBytes = Long.MAX_VALUE;
+    fixture.isForwardFrameLost = _ -> false;
+    fixture.catalog.setHeld(NEXT_STREAM_ID, false);
     fixture.catalog.setHeld(1, false);
     fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT));
     fixture
@@ -156,7 +199,7 @@ class SilenceAlertPropertyTest {
     void sendIfDue() {
       delayMillis -= STEP_MILLIS;
       if (requestId == NO_REQUEST && delayMillis <= 0) {
-        requestId = submitMessage(key, REPORT);
+        requestId = submitMessage(key, report.replace("KEY", key));
       }
     }
 

@@ -12,7 +12,7 @@ import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
-import dev.pawl.testing.ExpectedFailure;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -142,7 +142,7 @@ class TimeTest {
   @Test
   void refusalDuringAHandoverIsReportedSinceItCannotBeLogged() {
     List<Integer> reportedStreamIds = new ArrayList<>();
-    fixture.engine.setRefusalReporter(reportedStreamIds::add);
+    fixture.engine.setRefusalReporter(scope -> reportedStreamIds.add(scope.streamId()));
     fixture.send(1, "k", REPORT);
     fixture.replica.hasCapacity = false;
     long requestId = fixture.submit(1, "k", REPORT);
@@ -155,9 +155,7 @@ class TimeTest {
     assertThat(reportedStreamIds).containsExactly(1);
   }
 
-  /** The hold that would prevent it could keep the timers that free the quota from ever firing. */
   @Test
-  @ExpectedFailure(value = "forwarded-silence", message = "alerts of the later stage")
   void forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert() {
     fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
     fixture.send(1, "k", "size 1; send next k " + REPORT);
@@ -173,6 +171,38 @@ class TimeTest {
 
     var read = new ReadOutputs(FakeCatalog.NEXT_STREAM_ID, null, PartitionRequest.STORED_CURSOR, 0);
     assertThat(fixture.call(read).outputs()).as("alerts of the later stage").isEmpty();
+  }
+
+  @Test
+  void replicaWithoutALeaderHoldsTheLaterStages() {
+    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
+    fixture.send(1, "k", "send next k size 1");
+    fixture.runFor(100);
+    fixture.partition.onLeadershipLost();
+    List<RefusalScope> scopes = new ArrayList<>();
+    fixture.engine.setRefusalReporter(scopes::add);
+
+    fixture.replica.leaderId = 2;
+    fixture.runFor(2_000);
+    assertThat(scopes).isEmpty();
+    fixture.replica.leaderId = Replica.NO_NODE;
+    fixture.runFor(1_000);
+
+    assertThat(scopes).extracting(RefusalScope::streamId).containsOnly(FakeCatalog.NEXT_STREAM_ID);
+  }
+
+  @Test
+  void holdOfStreamsThatForwardToEachOtherEnds() {
+    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
+    fixture.send(1, "k", "send next k send s k timer 1 1000");
+    fixture.runFor(100);
+
+    fixture.engine.holdTimers(new HoldTimers(List.of(new RefusalScope(1, 1))));
+
+    fixture.runFor(10_000);
+    assertThat(fixture.readOutputs()).isEmpty();
+    fixture.runFor(6_000);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
   }
 
   @ParameterizedTest

@@ -238,6 +238,16 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
     public static final long INTERVAL_MILLIS = 1_000;
   }
 
-  /** One stream or, with {@link PartitionRequest#ALL_STREAMS}, those of one tenant or of all. */
-  record RefusalScope(int tenantId, int streamId) {}
+  /**
+   * One stream or, with {@link PartitionRequest#ALL_STREAMS}, those of one tenant or of all.
+   *
+   * @param hopCount how many stages of a pipeline lie between the delayed stream and this one
+   * @param isOverdraft whether it holds no timer, but has clients' messages that forward refused,
+   *     because the tenant's forwarded messages have exceeded a quota
+   */
+  record RefusalScope(int tenantId, int streamId, int hopCount, boolean isOverdraft) {
+    public RefusalScope(int tenantId, int streamId) {
+      this(tenantId, streamId, 0, false);
+    }
+  }
 }

@@ -65,7 +65,8 @@ public final class RefusalNotifier {
     }
   }
 
-  private synchronized void queueScope(RefusalScope scope) {
+  /** Queues {@code scope} without a check of its origin. Thread-safe. */
+  public synchronized void queueScope(RefusalScope scope) {
     long nowMillis = timers.getMonotonicMillis();
     while (!queueMillisByScope.isEmpty()
         && nowMillis - queueMillisByScope.sequencedValues().getFirst()

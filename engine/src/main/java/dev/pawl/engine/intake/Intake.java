@@ -64,6 +64,11 @@ public final class Intake {
           ErrorCode.UNAVAILABLE,
           "the tenant's forwarded messages wait in more queues than memory-mib permits; retry, and check that the streams which it forwards to have modules and room in their quotas");
 
+  private static final Failure OVERDRAWN =
+      Failure.of(
+          ErrorCode.QUOTA_EXCEEDED,
+          "forwarded messages have taken the tenant past its instance-count, timer-count or state-bytes, so messages that forward are refused; raise that quota, delete instances, or stop sending until timers have expired them");
+
   private final LeaderContext leader;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
@@ -412,10 +417,9 @@ public final class Intake {
       int ordinal,
       byte @Nullable [] sequenceRow,
       Execution execution) {
-    if (execution.hasSent()
-        && !quotas.reserveQueues(
-            stream, batch.isForwarded() ? (int) message.getEpoch() : ExecutionRouter.NO_HOPS)) {
-      reject(stream, batch, ordinal, TOO_MANY_QUEUES);
+    Failure refusal = execution.hasSent() ? checkSends(stream, batch) : null;
+    if (refusal != null) {
+      reject(stream, batch, ordinal, refusal);
       return;
     }
     stream.tenant().chargeMessage(scheduler.getNowNanos());
@@ -433,14 +437,18 @@ public final class Intake {
     addOutcome(batch, ordinal, Outcome.APPLIED, null);
   }
 
+  private @Nullable Failure checkSends(ActiveStream stream, SendBatch batch) {
+    if (!batch.isForwarded() && quotas.isOverdrawn(stream.tenant())) {
+      return OVERDRAWN;
+    }
+    int hopCount = batch.isForwarded() ? (int) message.getEpoch() : ExecutionRouter.NO_HOPS;
+    return quotas.reserveQueues(stream, hopCount) ? null : TOO_MANY_QUEUES;
+  }
+
   /** A sender retries after these two codes, so the stream's timers must wait for it. */
   private void reject(ActiveStream stream, SendBatch batch, int ordinal, Failure rejection) {
     if (rejection.code() == ErrorCode.QUOTA_EXCEEDED || rejection.code() == ErrorCode.UNAVAILABLE) {
-      if (batch.isForwarded()) {
-        outages.onForwardRefusal(stream);
-      } else {
-        outages.onRefusal(stream);
-      }
+      outages.onRefusal(stream);
     }
     addRejection(stream.tenant(), batch, ordinal, rejection);
   }

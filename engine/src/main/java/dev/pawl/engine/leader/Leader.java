@@ -22,6 +22,7 @@ import dev.pawl.engine.runtime.Reply;
 import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
+import dev.pawl.engine.timers.PipelineHolds;
 import dev.pawl.engine.timers.StreamOutages;
 import dev.pawl.engine.timers.TimerDispatch;
 import dev.pawl.engine.timers.TimerHold;
@@ -68,6 +69,7 @@ public final class Leader {
       PartitionState state,
       RecordApplier applier,
       TimerHold timerHold,
+      PipelineHolds pipelineHolds,
       ProgressWatchdog watchdog,
       BackupCut backupCut,
       LoopServices loop) {
@@ -80,7 +82,7 @@ public final class Leader {
     Subscriptions subscriptions = new Subscriptions(context);
     traces = new LossTraces(context, quotas);
     forwarder = new Forwarder(context, traces);
-    outages = new StreamOutages(context, quotas);
+    outages = new StreamOutages(context, quotas, pipelineHolds);
     intake = new Intake(context, callbacks, quotas, forwarder, outages, watchdog);
     timers = new TimerDispatch(context, timerHold, callbacks, quotas, outages);
     outputs = new OutputReads(context, subscriptions);
@@ -131,7 +133,7 @@ public final class Leader {
   }
 
   public void onRefusalNotice(HoldTimers notice) {
-    notice.scopes().forEach(scope -> outages.onNotice(scope.streamId()));
+    notice.scopes().forEach(outages::onNotice);
   }
 
   /** Runs the messages that have arrived and are waiting for more to share a chunk with. */

@@ -73,8 +73,21 @@ public final class QuotaLoans {
 
   /** Returns this partition's limit, and asks for a loan if the tenant is near its share. */
   long getLimit(Tenant tenant, StoredQuota kind) {
-    QuotaKey key = new QuotaKey(tenant.getId(), kind);
-    long quota = kind.getValue(tenant.getQuotas());
+    return getLimit(new QuotaKey(tenant.getId(), kind), kind.getValue(tenant.getQuotas()));
+  }
+
+  /** Returns by how much the tenant exceeds this partition's limit, which may be negative. */
+  long getExcess(int tenantId, StoredQuota kind) {
+    QuotaKey key = new QuotaKey(tenantId, kind);
+    return getAmount(key) - getLimit(key, getQuota(key));
+  }
+
+  private long getQuota(QuotaKey key) {
+    Quotas quotas = leader.loop().directory().getDefinitions().getQuotas(key.tenantId());
+    return key.quota().getValue(quotas);
+  }
+
+  private long getLimit(QuotaKey key, long quota) {
     long share = getShare(quota);
     Loan loan = getAmount(key) >= share / 2 ? loansByKey.computeIfAbsent(key, Loan::new) : null;
     return loan == null || loan.decision == null
@@ -142,8 +155,7 @@ public final class QuotaLoans {
   }
 
   private QuotaUse measureUse(QuotaKey key) {
-    Quotas quotas = leader.loop().directory().getDefinitions().getQuotas(key.tenantId());
-    long share = getShare(key.quota().getValue(quotas));
+    long share = getShare(getQuota(key));
     return new QuotaUse(key, getAmount(key), Math.max(0, getAmount(key) - share / 2));
   }
 

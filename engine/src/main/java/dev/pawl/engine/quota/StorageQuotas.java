@@ -39,6 +39,10 @@ public final class StorageQuotas {
   private static final int SHARES_PER_OUTBOX = 2;
   private static final int OUTBOX_SHARES_PER_TENANT = 8;
   private static final int REPEATING_SENDER_BYTES = 1 << 20;
+  private static final int MIN_OVERDRAFT_BYTES = 1 << 20;
+
+  /** A multiple of a larger share could overflow. */
+  private static final long MAX_SHARE_BYTES = Long.MAX_VALUE >> 8;
 
   // Dead letters stop clients first, then forwarded messages, and last the timers that those need.
   private static final int FORWARDED_DEAD_LETTER_SHARES = 1;
@@ -68,6 +72,7 @@ public final class StorageQuotas {
   private final LeaderContext leader;
   private final Streams streams;
   private final QuotaLoans loans;
+  private final QuotaOverdrafts overdrafts;
 
   /** See {@link Replica#getTenantLimitBytes}. It is constant between the checks of one message. */
   private long volumeLimitBytes = Long.MAX_VALUE;
@@ -79,6 +84,7 @@ public final class StorageQuotas {
     this.leader = leader;
     streams = leader.state().getStreams();
     loans = new QuotaLoans(leader);
+    overdrafts = new QuotaOverdrafts(leader.loop().notices());
   }
 
   public QuotaLoans getLoans() {
@@ -86,6 +92,7 @@ public final class StorageQuotas {
   }
 
   public void endTurn() {
+    overdrafts.pollOverdrafts(this::isOverQuota, getNowNanos());
     volumeLimitBytes = leader.replica().getTenantLimitBytes();
     long permille =
         Math.min(
@@ -109,7 +116,7 @@ public final class StorageQuotas {
     }
     return areOutboxesBacklogged(stream)
         ? describeFullOutboxes(tenant)
-        : checkStoredData(stream, stream.modules(), key);
+        : checkStoredData(stream, stream.modules(), key, /* mayOverdraw= */ false);
   }
 
   /** Returns why the tenant may not store the sequences of one more key, or null. */
@@ -189,7 +196,7 @@ public final class StorageQuotas {
   public @Nullable Failure checkForwarded(ActiveStream stream, Slice key) {
     return doDeadLettersBlockForwarding(stream)
         ? describeFullDeadLetters(stream.tenant())
-        : checkStoredData(stream, stream.modules(), key);
+        : checkStoredData(stream, stream.modules(), key, /* mayOverdraw= */ true);
   }
 
   /** Only its own dead letters stop a stream: those of an earlier stage may be waiting for it. */
@@ -315,7 +322,7 @@ public final class StorageQuotas {
     }
     return isTimer
         ? checkTimerQuotas(stream, "")
-        : checkStoredData(stream, new ActiveModule[] {module}, key);
+        : checkStoredData(stream, new ActiveModule[] {module}, key, hasPipelines(tenant));
   }
 
   /** Returns whether the tenant's forwarded messages, or they and its outputs, stop the stream. */
@@ -377,7 +384,7 @@ public final class StorageQuotas {
   }
 
   private @Nullable Failure checkStoredData(
-      ActiveStream stream, ActiveModule[] modules, Slice key) {
+      ActiveStream stream, ActiveModule[] modules, Slice key, boolean mayOverdraw) {
     Tenant tenant = stream.tenant();
     if (isBacklogFull(stream)) {
       return describeLimit(
@@ -385,16 +392,62 @@ public final class StorageQuotas {
           StoredQuota.BACKLOG_BYTES,
           "; consume and commit its outputs, or delete an unused subscription");
     }
-    if (hasReached(tenant, StoredQuota.STATE_BYTES)) {
-      return describeLimit(tenant, StoredQuota.STATE_BYTES, "");
-    }
-    if (hasReached(tenant, StoredQuota.TIMERS)) {
-      return describeLimit(tenant, StoredQuota.TIMERS, "");
-    }
-    if (hasReached(tenant, StoredQuota.INSTANCES) && isNewKey(modules, key)) {
-      return describeLimit(tenant, StoredQuota.INSTANCES, "");
+    for (StoredQuota kind : INSTANCE_QUOTAS) {
+      if (hasReached(tenant, kind) && (kind != StoredQuota.INSTANCES || isNewKey(modules, key))) {
+        return mayOverdraw && tryOverdraw(tenant)
+            ? checkVolume(tenant)
+            : describeLimit(tenant, kind, "");
+      }
     }
     return checkVolume(tenant);
+  }
+
+  /** Reports that a due timer may not commit during a hold. */
+  public void onTimerDeferred(Tenant tenant) {
+    overdrafts.onTimerDeferred(tenant.getId(), getNowNanos());
+  }
+
+  /** Returns whether clients' messages may not forward; see {@link QuotaOverdrafts}. */
+  public boolean isOverdrawn(Tenant tenant) {
+    return leader.loop().notices().isOverdrawn(tenant.getId(), getNowNanos());
+  }
+
+  private boolean tryOverdraw(Tenant tenant) {
+    return getOverdraftBytes(tenant.getId()) < getMaxOverdraftBytes(tenant)
+        && overdrafts.tryOverdraw(tenant.getId(), getNowNanos());
+  }
+
+  private boolean isOverQuota(int tenantId) {
+    return getOverdraftBytes(tenantId) > 0;
+  }
+
+  /** Returns about how much of a volume the tenant takes beyond its instance quotas. */
+  private long getOverdraftBytes(int tenantId) {
+    long overdraftBytes = 0;
+    for (StoredQuota kind : INSTANCE_QUOTAS) {
+      long excess = Math.max(0, loans.getExcess(tenantId, kind));
+      overdraftBytes += kind == StoredQuota.STATE_BYTES ? excess : excess * ROW_BYTES;
+    }
+    return overdraftBytes;
+  }
+
+  /** An overdraft may be as large as the outboxes that it empties. */
+  private long getMaxOverdraftBytes(Tenant tenant) {
+    return MIN_OVERDRAFT_BYTES
+        + OUTBOX_SHARES_PER_TENANT * Math.min(getShareBytes(tenant), MAX_SHARE_BYTES);
+  }
+
+  /** Timers must run after the largest overdraft, whose last message can exceed it, to repay it. */
+  private long getOverdraftReserveBytes(Tenant tenant) {
+    return hasPipelines(tenant) ? 2 * getMaxOverdraftBytes(tenant) : 0;
+  }
+
+  private boolean hasPipelines(Tenant tenant) {
+    return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) > 0;
+  }
+
+  private long getNowNanos() {
+    return leader.loop().scheduler().getNowNanos();
   }
 
   /** Returns the quota that a put must be refused for, or null. */
@@ -487,7 +540,7 @@ public final class StorageQuotas {
       return describeLimit(tenant, StoredQuota.BACKLOG_BYTES, advice);
     }
     return hasReached(tenant, StoredQuota.STATE_BYTES)
-            && getAmount(tenant, StoredQuota.STATE_BYTES) / 2
+            && (getAmount(tenant, StoredQuota.STATE_BYTES) - getOverdraftReserveBytes(tenant)) / 2
                 >= loans.getLimit(tenant, StoredQuota.STATE_BYTES)
         ? describeLimit(tenant, StoredQuota.STATE_BYTES, advice)
         : checkVolume(tenant);

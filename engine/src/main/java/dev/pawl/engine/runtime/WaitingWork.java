@@ -59,6 +59,11 @@ public final class WaitingWork {
     return queue != null && queue.getOldestNanos() <= nanos;
   }
 
+  /** Returns the streams for which {@link #hasMessageFrom} is true. */
+  public List<Integer> listStreamIdsWithMessageFrom(long nanos) {
+    return messageQueues.keySet().stream().filter(id -> hasMessageFrom(id, nanos)).toList();
+  }
+
   /** Reports that the tenant's suspended work belongs to the stream's first waiting message. */
   public void onMessageSuspended(int streamId) {
     messageQueues.get(streamId).adoptSuspendedWork();

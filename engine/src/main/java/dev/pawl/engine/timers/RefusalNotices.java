@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -21,23 +21,41 @@ public final class RefusalNotices {
   private static final long HOLD_NANOS =
       TimeUnit.MILLISECONDS.toNanos(TimerHold.MAX_HOLD_MILLIS + HoldTimers.INTERVAL_MILLIS);
 
+  /** It outlasts the interval at which a partition repeats the notice of an overdraft. */
+  private static final long OVERDRAFT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(5 * HoldTimers.INTERVAL_MILLIS);
+
+  private final Map<Integer, Long> overdraftEndNanosByTenantId = new HashMap<>();
   private final Map<RefusalScope, Long> endNanosByScope = new HashMap<>();
   private long lastEndNanos = Long.MIN_VALUE;
-  private IntConsumer reporter = _ -> {};
+  private Consumer<RefusalScope> reporter = _ -> {};
 
-  /** {@code reporter} takes the id of a stream, and causes a notice to every node. */
-  public void setReporter(IntConsumer reporter) {
+  /** {@code reporter} causes a notice to every node. */
+  public void setReporter(Consumer<RefusalScope> reporter) {
     this.reporter = reporter;
   }
 
-  void reportRefusal(ActiveStream stream) {
-    reporter.accept(stream.id());
+  public void reportScope(RefusalScope scope) {
+    reporter.accept(scope);
   }
 
-  public void addHolds(List<RefusalScope> scopes, long nowNanos) {
+  public void addNotice(List<RefusalScope> scopes, long nowNanos) {
     endNanosByScope.values().removeIf(endNanos -> endNanos <= nowNanos);
-    lastEndNanos = nowNanos + HOLD_NANOS;
-    scopes.forEach(scope -> endNanosByScope.put(scope, lastEndNanos));
+    overdraftEndNanosByTenantId.values().removeIf(endNanos -> endNanos <= nowNanos);
+    for (RefusalScope scope : scopes) {
+      if (scope.isOverdraft()) {
+        overdraftEndNanosByTenantId.put(scope.tenantId(), nowNanos + OVERDRAFT_NANOS);
+      } else {
+        lastEndNanos = nowNanos + HOLD_NANOS;
+        endNanosByScope.put(new RefusalScope(scope.tenantId(), scope.streamId()), lastEndNanos);
+      }
+    }
+  }
+
+  /** Returns whether any partition has an overdraft of the tenant. */
+  public boolean isOverdrawn(int tenantId, long nowNanos) {
+    return !overdraftEndNanosByTenantId.isEmpty()
+        && nowNanos < overdraftEndNanosByTenantId.getOrDefault(tenantId, nowNanos);
   }
 
   /** Returns for how long the timers of {@code stream} are held, or 0. */

@@ -6,6 +6,8 @@ import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.state.OutageNotes;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.protocol.NodeRequest.RefusalScope;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.StoredQuota;
 import java.util.EnumSet;
 import java.util.Map;
@@ -45,11 +47,14 @@ public final class StreamOutages {
 
   private final LeaderContext leader;
   private final StorageQuotas quotas;
+  private final PipelineHolds pipelineHolds;
   private final OutageNotes notes;
   private final Map<Integer, Entry> entriesByStreamId = new TreeMap<>();
   private long nextPollNanos = Long.MIN_VALUE;
+  private long nextWaitCheckNanos = Long.MIN_VALUE;
 
-  public StreamOutages(LeaderContext leader, StorageQuotas quotas) {
+  public StreamOutages(LeaderContext leader, StorageQuotas quotas, PipelineHolds pipelineHolds) {
+    this.pipelineHolds = pipelineHolds;
     this.leader = leader;
     this.quotas = quotas;
     notes = leader.state().getOutageNotes();
@@ -61,6 +66,13 @@ public final class StreamOutages {
     notes
         .getHoldEndMillisByStreamId()
         .forEach((id, millis) -> editEntry(id).holdEndNanos = addToNow(millis - elapsedMillis));
+    // The previous leader may have ended before its notices reached the later stages.
+    entriesByStreamId.forEach(
+        (streamId, entry) -> {
+          if (entry.holdEndNanos > getNowNanos()) {
+            pipelineHolds.onStreamDelayed(streamId, 0);
+          }
+        });
   }
 
   private long addToNow(long millis) {
@@ -71,7 +83,7 @@ public final class StreamOutages {
     return entriesByStreamId.computeIfAbsent(streamId, _ -> new Entry());
   }
 
-  /** Reports that a sender will have to retry a message of {@code stream}. */
+  /** Reports that a client or an outbox will have to retry a message of {@code stream}. */
   public void onRefusal(ActiveStream stream) {
     updateOutage(stream);
     Entry entry = editEntry(stream.id());
@@ -79,9 +91,10 @@ public final class StreamOutages {
     if (entry.holdEndNanos < getNowNanos() + REFUSAL_HOLD_NANOS) {
       extendHold(entry, REFUSAL_HOLD_NANOS + HOLD_STEP_NANOS);
     }
+    pipelineHolds.onStreamDelayed(stream.id(), 0);
     if (leader.replica().isHandingOver()) {
       // The log takes no note now, so the successor learns of the refusal from its own node.
-      leader.loop().notices().reportRefusal(stream);
+      leader.loop().notices().reportScope(new RefusalScope(stream.tenant().getId(), stream.id()));
     }
   }
 
@@ -89,7 +102,12 @@ public final class StreamOutages {
    * Logs the hold of a stream that a notice names, if it has timers here. A notice for a whole
    * tenant would cost a record for each of its streams, so it is logged only for a due timer.
    */
-  public void onNotice(int streamId) {
+  public void onNotice(RefusalScope scope) {
+    int streamId = scope.streamId();
+    if (streamId == PartitionRequest.ALL_STREAMS) {
+      return;
+    }
+    pipelineHolds.onStreamDelayed(streamId, scope.hopCount());
     StreamState state = leader.state().getStreams().find(streamId);
     ActiveStream stream =
         state == null || state.getUsage().get(Resource.TIMERS) == 0
@@ -111,20 +129,6 @@ public final class StreamOutages {
     // With many notifying nodes, the hold still rises in steps. The last one waits until it counts.
     if (entry.holdEndNanos <= Math.max(getNowNanos(), endNanos - HOLD_STEP_NANOS)) {
       extendHold(entry, remainingNanos);
-    }
-  }
-
-  /**
-   * Like {@link #onRefusal}. But a forwarded message is acknowledged, and is retried for ever. So
-   * at an instance quota, it must not hold the timers that make room for it.
-   */
-  public void onForwardRefusal(ActiveStream stream) {
-    Set<StoredQuota> reachedQuotas = quotas.getReachedInstanceQuotas(stream.tenant());
-    if (reachedQuotas.isEmpty()) {
-      onRefusal(stream);
-    } else {
-      updateOutage(stream);
-      editEntry(stream.id()).reachedQuotas.addAll(reachedQuotas);
     }
   }
 
@@ -185,6 +189,13 @@ public final class StreamOutages {
    * holds. It ends each turn, so that a hold commits before its refusal is answered.
    */
   public void pollOutages() {
+    if (getNowNanos() >= nextWaitCheckNanos) {
+      nextWaitCheckNanos = getNowNanos() + PipelineHolds.CHECK_INTERVAL_NANOS;
+      leader
+          .waiting()
+          .listStreamIdsWithMessageFrom(getNowNanos() - PipelineHolds.CHECK_INTERVAL_NANOS)
+          .forEach(streamId -> pipelineHolds.onStreamDelayed(streamId, 0));
+    }
     if (entriesByStreamId.isEmpty() || getNowNanos() < nextPollNanos) {
       return;
     }
@@ -226,7 +237,8 @@ public final class StreamOutages {
   private void appendNotes(int streamId, Entry entry) {
     boolean hasTimers = leader.state().getWakeups().hasTimers();
     Long startNanos = entry.outageStartNanos;
-    if ((hasTimers && !entry.isHoldNoted) || (startNanos == null && isOutageNoted(streamId))) {
+    boolean isHoldNeeded = hasTimers || pipelineHolds.hasPipelines();
+    if ((isHoldNeeded && !entry.isHoldNoted) || (startNanos == null && isOutageNoted(streamId))) {
       entry.isHoldNoted = true;
       long holdMillis = -getMillisSince(Math.max(entry.holdEndNanos, getNowNanos()));
       leader.log().appendOutageNote(OutageNotes.Kind.STREAM_HOLD, streamId, holdMillis);

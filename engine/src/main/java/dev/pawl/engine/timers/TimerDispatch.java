@@ -274,6 +274,9 @@ public final class TimerDispatch {
       if (mayCommit(stream, execution)) {
         leader.log().appendCheckpoints(stream, execution);
       } else {
+        if (outages.isHolding(stream)) {
+          quotas.onTimerDeferred(stream.tenant());
+        }
         discardedCount++;
         lastDiscardNanos = getNowNanos();
         callbacks.change(RecordType.REARM, stream, module, key, callbacks.getPrepared(module, key));

@@ -54,7 +54,6 @@ import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Principal;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaListener;
@@ -180,8 +179,7 @@ final class ControlLoop implements NodeLoop {
     refusals =
         new RefusalNotifier(
             catalogCopy::getCatalog, this::broadcastNotice, timers, resources.executor());
-    partitionLoops.setRefusalReporter(
-        streamId -> refusals.reportRefusal(Principal.OPERATOR, streamId));
+    partitionLoops.setRefusalReporter(refusals::queueScope);
     nodeRequests =
         new NodeRequestRouter(
             environment,

@@ -7,13 +7,13 @@ import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
+import dev.pawl.protocol.NodeRequest.RefusalScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 
 /** A node's partition loops, as other threads reach them. */
 final class PartitionLoopSet implements PartitionLoops {
@@ -46,7 +46,7 @@ final class PartitionLoopSet implements PartitionLoops {
   }
 
   /** Call it before the loops run. */
-  void setRefusalReporter(IntConsumer reporter) {
+  void setRefusalReporter(Consumer<RefusalScope> reporter) {
     loops.forEach(loop -> loop.getEngine().setRefusalReporter(reporter));
   }
 
