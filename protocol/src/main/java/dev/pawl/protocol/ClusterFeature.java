@@ -1,7 +1,5 @@
 package dev.pawl.protocol;
 
-import java.util.Arrays;
-
 /**
  * What a node may use only once every node understands it. The catalog holds a <em>cluster
  * version</em>, which the controller raises to the highest that all nodes support, and never
@@ -89,13 +87,15 @@ public enum ClusterFeature {
   TAKEOVERS(4),
 
   /** Module versions may have the execution level of this name. */
-  THIRD_SCRIPT_ENGINE(4);
+  THIRD_SCRIPT_ENGINE(4),
+  /** Binaries and configurations are files outside the catalog, on the nodes that need them. */
+  BLOBS(5);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;
 
-  public static final int LATEST_VERSION =
-      Arrays.stream(values()).mapToInt(feature -> feature.version).max().orElseThrow();
+  /** The highest that a node supports. */
+  public static final int LATEST_VERSION = 4;
 
   private final int version;
 

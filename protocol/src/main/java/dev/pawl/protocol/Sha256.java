@@ -20,4 +20,9 @@ public final class Sha256 {
   public static String computeHex(byte[] bytes) {
     return HexFormat.of().formatHex(createDigest().digest(bytes));
   }
+
+  /** Like {@link #computeHex}, for the bytes that {@code digest} has taken. */
+  public static String finishHex(MessageDigest digest) {
+    return HexFormat.of().formatHex(digest.digest());
+  }
 }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * data/format-2     an empty file whose name has the format version of all of data/
  * data/wal/         WAL segments
  * data/state/       the state store's runs and manifest
+ * data/blobs/       binaries and configurations, named by their SHA-256
  * damaged-N/        see {@link Quarantine}
  * </pre>
  */
@@ -72,6 +73,10 @@ final class NodeDirectory implements Closeable {
 
   Path getWalPath() {
     return dataPath.resolve(WAL_NAME);
+  }
+
+  Path getBlobPath() {
+    return dataPath.resolve("blobs");
   }
 
   Path getStatePath() {

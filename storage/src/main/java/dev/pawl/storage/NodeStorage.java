@@ -1,5 +1,6 @@
 package dev.pawl.storage;
 
+import dev.pawl.storage.blob.BlobStore;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.ForeignDataException;
@@ -15,6 +16,7 @@ import dev.pawl.storage.wal.Wal;
 import dev.pawl.storage.wal.WalMetrics;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -42,6 +44,7 @@ public final class NodeStorage implements Closeable {
   /** The directories of damaged data that existed when this storage had opened. */
   private final List<Path> recoveredQuarantines;
 
+  private volatile @Nullable BlobStore blobs;
   private boolean closed;
 
   private NodeStorage(
@@ -159,15 +162,29 @@ public final class NodeStorage implements Closeable {
 
   /** Returns the storage of one loop. {@code loop} must run tasks in order, and never inline. */
   public Storage createLoopStorage(Executor loop) {
-    Executor callbacks =
-        task -> {
-          try {
-            loop.execute(task);
-          } catch (RejectedExecutionException stopped) {
-            // The loop has shut down, so nothing waits for the callback.
-          }
-        };
-    return new LoopStorage(callbacks, this, wal, store);
+    return new LoopStorage(createCallbackExecutor(loop), this, wal, store);
+  }
+
+  /** Opens the node's blobs, once, for a {@code loop} like that of {@link #createLoopStorage}. */
+  public BlobStore openBlobStore(Executor loop) {
+    try {
+      BlobStore opened =
+          new BlobStore(directory.getBlobPath(), context, createCallbackExecutor(loop));
+      blobs = opened;
+      return opened;
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private static Executor createCallbackExecutor(Executor loop) {
+    return task -> {
+      try {
+        loop.execute(task);
+      } catch (RejectedExecutionException stopped) {
+        // The loop has shut down, so nothing waits for the callback.
+      }
+    };
   }
 
   /** Returns whether damaged data was in the quarantine when this storage had opened. */
@@ -202,6 +219,7 @@ public final class NodeStorage implements Closeable {
   /** Samples the metrics. It never blocks. */
   public StorageMetrics getMetrics() {
     WalMetrics walMetrics = wal.getMetrics();
+    BlobStore blobStore = blobs;
     return new StorageMetrics(
         walMetrics.getCommitCount(),
         walMetrics.getCommitNanos(),
@@ -211,7 +229,9 @@ public final class NodeStorage implements Closeable {
         store.getWrittenBytes(),
         store.getSizeBytes(),
         context.volume().getFreeBytes(),
-        wal.getScrubbedBytes() + store.getScrubbedBytes(),
+        wal.getScrubbedBytes()
+            + store.getScrubbedBytes()
+            + (blobStore == null ? 0 : blobStore.getScrubbedBytes()),
         context.damageCounter().getCount(),
         walMetrics.getCommitCountsByDuration());
   }
@@ -228,7 +248,8 @@ public final class NodeStorage implements Closeable {
     try (markerMemory;
         directory;
         store;
-        directoryThread) {
+        directoryThread;
+        BlobStore _ = blobs) {
       wal.close();
     }
   }

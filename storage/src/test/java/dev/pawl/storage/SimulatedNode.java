@@ -75,7 +75,7 @@ public final class SimulatedNode extends TestNode implements Scheduler {
     return disk.getStorage().getMetrics().damagedFileCount();
   }
 
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     events.add(new Event(endNanos, () -> {}));
     waitUntil(() -> nowNanos >= endNanos, duration.plus(TIMEOUT));
