@@ -90,6 +90,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [expelled-member](bug-expelled-member.md) | fixed | `StreamStartsTest`, `ExpelledMemberTest` |
 | [fatigue-edge](bug-fatigue-edge.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakRaiseNoCertainLimit` |
 | [stale-marker](proven-restarts.md#open-stale-marker) | fixed on one machine; open with two | `MarkerFileTest.returnFromAnotherDataDirectoryIsNotProven`, `ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` (fails) |
+| [history-start](bug-history-start.md) | fixed in 0.3.0 | `HistoryStartTest` |
 | [omitted-inputs](complete-replicas.md#open-omitted-inputs) | open | `OmittedInputsCopyTest` (fails) |
 | [forwarded-silence](pipeline-holds.md) | fixed | `SilenceAlertPropertyTest.onlyTheSilentKeyAlertsInLaterStages`, `TimeTest.forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert` |
 | [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |

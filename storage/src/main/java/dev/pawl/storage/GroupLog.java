@@ -86,8 +86,11 @@ public interface GroupLog {
   /**
    * Passes a function from an {@linkplain HistorySplitter owner} to an epoch time from which no
    * entry of it has expired, or 0 if none has. The history may reach further back.
+   *
+   * @param getProposalMillis as in {@link #exportHistory}
    */
-  void findHistoryStarts(Consumer<IntToLongFunction> callback);
+  void findHistoryStarts(
+      ToLongFunction<LogEntry> getProposalMillis, Consumer<IntToLongFunction> callback);
 
   /** Returns whether that entry was appended to this log. It may have expired since. */
   boolean hasEntry(long index, long term);

@@ -78,7 +78,9 @@ class HistoryExtractsTest {
 
     assertThat(checkHistory(GROUP, QUIET)).isEqualTo(100);
     assertThat(node.readHistory(GROUP, 100)).isEmpty();
-    IntToLongFunction starts = node.awaitResult(node.getLog(GROUP)::findHistoryStarts);
+    IntToLongFunction starts =
+        node.awaitResult(
+            callback -> node.getLog(GROUP).findHistoryStarts(_ -> Long.MAX_VALUE, callback));
     assertThat(starts.applyAsLong(QUIET)).isZero();
     assertThat(starts.applyAsLong(NOISY)).isPositive();
   }

@@ -301,7 +301,9 @@ final class Applier implements Replica {
 
   @Override
   public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
-    log.getWal().findHistoryStarts(starts -> runIfOpen(() -> callback.accept(starts)));
+    log.getWal()
+        .findHistoryStarts(
+            getProposalTimeReader(), starts -> runIfOpen(() -> callback.accept(starts)));
   }
 
   @Override

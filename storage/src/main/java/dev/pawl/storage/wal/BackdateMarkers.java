@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Empty files whose names say up to which segment, and to which time, a late erasure has backdated
  * the WAL. Each is durable before the erasure's flush, unlike the segments' modification times. It
- * is deleted with those segments. Thread-safe.
+ * is deleted with the successor of those segments. Thread-safe.
  */
 final class BackdateMarkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackdateMarkers.class);

@@ -149,6 +149,11 @@ final class HistoryArchive {
     return sizeBytes;
   }
 
+  /** Returns the time from which the oldest file expires, or {@link Long#MAX_VALUE}. */
+  synchronized long getOldestWriteMillis() {
+    return filesByAge.isEmpty() ? Long.MAX_VALUE : filesByAge.element().writeMillis();
+  }
+
   long getMaxChunkSpanMillis() {
     return config.historyAge().toMillis() / MIN_CHUNKS_PER_HISTORY_AGE;
   }

@@ -7,6 +7,7 @@ import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
@@ -123,12 +124,35 @@ final class HistoryCursor {
   }
 
   /** See {@link dev.pawl.storage.GroupLog#findHistoryStarts}. */
-  IntToLongFunction findStartMillisByOwner(HistoryExtracts extracts) throws IOException {
-    long firstIndex = getFiles().gapSuccessorIndexes().stream().findFirst().orElse(1L);
-    if (find(firstIndex) != null) {
-      long startMillis = firstIndex == 1 ? 0 : writeMillis;
-      return _ -> startMillis;
+  IntToLongFunction findStartMillisByOwner(
+      HistoryExtracts extracts, ToLongFunction<LogEntry> getProposalMillis) throws IOException {
+    long lastIndex = group.getState().getLastIndex();
+    long firstIndex = lastIndex + 1;
+    // A file may outlast the segments of later entries, so each part is checked, newest first.
+    while (firstIndex > getNewestGapSuccessorIndex()) {
+      HistoryArchive.ChunkFile file = getFiles().findFile(firstIndex - 1);
+      firstIndex = file != null ? file.firstIndex() : getWalPartStartIndex(firstIndex - 1);
+      if (file == null && isDeletedFromWal(firstIndex)) {
+        return findStartMillisOfDeletedPart(extracts);
+      }
     }
+    if (firstIndex == 1) {
+      return _ -> 0;
+    }
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      LogEntry entry = find(index);
+      long startMillis = entry == null ? Long.MAX_VALUE : getProposalMillis.applyAsLong(entry);
+      if (startMillis != Long.MAX_VALUE) {
+        return _ -> startMillis;
+      } else if (entry == null || entry.isCommand()) {
+        break;
+      }
+    }
+    long nowMillis = extracts.getNowMillis();
+    return _ -> nowMillis;
+  }
+
+  private IntToLongFunction findStartMillisOfDeletedPart(HistoryExtracts extracts) {
     long walStartMillis = extracts.getWalStartMillis();
     return ownerId -> {
       // A later range may have started at any time of the chain.
@@ -137,13 +161,38 @@ final class HistoryCursor {
     };
   }
 
+  /** Returns the entry whose predecessor is in no range and no file, or 1. */
+  private long getNewestGapSuccessorIndex() {
+    long lastIndex = group.getState().getLastIndex();
+    return group.getState().hasOrdinal(lastIndex)
+        ? getFiles().gapSuccessorIndexes().stream().findFirst().orElse(1L)
+        : lastIndex + 1;
+  }
+
+  /** Returns the first of the consecutive entries up to {@code index} that only the WAL has had. */
+  private long getWalPartStartIndex(long index) {
+    Map.Entry<Long, HistoryArchive.ChunkFile> floor =
+        getFiles().filesByFirstIndex().floorEntry(index);
+    return group.getState().getRangeStartIndexes().stream()
+        .filter(startIndex -> startIndex <= index)
+        .reduce(floor == null ? 1 : floor.getValue().key().successorIndex(), Math::max);
+  }
+
+  private boolean isDeletedFromWal(long index) throws IOException {
+    try {
+      return walCursor.find(index) == null;
+    } catch (DamagedDataException _) {
+      return false;
+    }
+  }
+
   /** See {@link dev.pawl.storage.GroupLog#findHistoryGap}. */
   @Nullable HistoryGap findNewestGap() throws IOException {
     long lastIndex = group.getState().getLastIndex();
-    if (lastIndex > 0 && !group.getState().hasOrdinal(lastIndex)) {
-      return new HistoryGap(lastIndex + 1, 0);
+    long firstIndex = getNewestGapSuccessorIndex();
+    if (lastIndex > 0 && firstIndex > lastIndex) {
+      return new HistoryGap(firstIndex, 0);
     }
-    long firstIndex = getFiles().gapSuccessorIndexes().stream().findFirst().orElse(1L);
     HistoryGap damage = archive.getDamageCount() == 0 ? null : findNewestDamage(firstIndex);
     if (damage != null || firstIndex == 1) {
       return damage;

@@ -46,6 +46,7 @@ final class HistoryExtracts {
 
   private final WalDirectory directory;
   private final Segments segments;
+  private final BackdateMarkers backdateMarkers;
   private final OwnerUsage usage;
   private final ExtractFiles files;
   private final Path manifestPath;
@@ -64,6 +65,7 @@ final class HistoryExtracts {
   HistoryExtracts(
       WalDirectory directory,
       Segments segments,
+      BackdateMarkers backdateMarkers,
       OwnerUsage usage,
       long walId,
       long historyBytes,
@@ -71,6 +73,7 @@ final class HistoryExtracts {
     this.clock = clock;
     this.directory = directory;
     this.segments = segments;
+    this.backdateMarkers = backdateMarkers;
     this.usage = usage;
     files = new ExtractFiles(directory, walId);
     manifestPath = directory.path().resolve("extract.manifest");
@@ -134,7 +137,26 @@ final class HistoryExtracts {
     long firstNumber = segments.getFirstNumber();
     return firstNumber == 0
         ? 0
-        : Math.min(removedMillis, segments.findWriteMillis(firstNumber, clock.getEpochMillis()));
+        : findLatestWriteMillis(
+            firstNumber - 1,
+            Math.min(removedMillis, segments.findWriteMillis(firstNumber, clock.getEpochMillis())));
+  }
+
+  long getNowMillis() {
+    return clock.getEpochMillis();
+  }
+
+  /**
+   * Returns a time that follows the entries of segment {@code number}, which expires from {@code
+   * writeMillis}. If that was backdated, it is the time of the next segment that was not.
+   */
+  private long findLatestWriteMillis(long number, long writeMillis) {
+    while (number < segments.getActiveNumber()
+        && writeMillis >= backdateMarkers.limitWriteMillis(number, Long.MAX_VALUE)) {
+      number = Math.max(number + 1, segments.findFirstWrittenAfter(writeMillis));
+      writeMillis = segments.findWriteMillis(number, clock.getEpochMillis());
+    }
+    return writeMillis;
   }
 
   /** The result covers all segments that were removed before the call. */
@@ -256,13 +278,14 @@ final class HistoryExtracts {
 
   /** Call it before {@code file} changes, so that no chain claims more than it has. */
   private void startChainsAfter(ExtractFile file, IntPredicate ownerFilter) throws IOException {
+    long endMillis = findLatestWriteMillis(file.getSegmentNumber(), file.writeMillis());
     Map<Integer, Chain> chains = new TreeMap<>();
     chainsByOwnerId.forEach(
         (ownerId, chain) -> {
           if (!ownerFilter.test(ownerId)) {
             chains.put(ownerId, chain);
           } else if (chain.lastFileId > file.id()) {
-            long startMillis = Math.max(chain.startMillis, file.writeMillis());
+            long startMillis = Math.max(chain.startMillis, endMillis);
             chains.put(ownerId, new Chain(chain.lastFileId, startMillis));
           }
         });

@@ -123,9 +123,17 @@ final class SegmentReclaimer {
     extracts.createManifestIfAbsent();
     long overBudgetBytes = extracts.isAwaitingSplitter() ? 0 : sizeBytes - config.historyBytes();
     long excessBytes = Math.max(overBudgetBytes, volume.getHistoryDeficitBytes());
-    removeSegmentsBefore(Math.max(firstByAge, findFirstAfterFreeing(excessBytes)), firstByAge);
+    long firstBySize = findFirstAfterFreeing(excessBytes);
+    // The oldest copied file goes before newer segments, in the next round.
+    long firstByFiles = segments.findFirstWrittenAfter(archive.getOldestWriteMillis() - 1);
+    long oldFirstNumber = segments.getFirstNumber();
+    removeSegmentsBefore(Math.max(firstByAge, Math.min(firstBySize, firstByFiles)), firstByAge);
+    if (firstByFiles < firstBySize && segments.getFirstNumber() > oldFirstNumber) {
+      wakeUp();
+    }
     removeExpiredExtracts();
-    backdateMarkers.deleteMarkersBefore(extracts.getFirstSegmentNumber());
+    // The start of the history depends on whether the last removed segment was backdated.
+    backdateMarkers.deleteMarkersBefore(extracts.getFirstSegmentNumber() - 1);
   }
 
   /** A round ends early if extraction is slow, so that the next one sees current values. */

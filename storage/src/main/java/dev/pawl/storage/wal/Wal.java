@@ -106,6 +106,7 @@ public final class Wal implements Closeable {
         new HistoryExtracts(
             directory,
             segments,
+            recovery.backdateMarkers(),
             ownerUsage,
             owner.directoryId(),
             config.historyBytes(),

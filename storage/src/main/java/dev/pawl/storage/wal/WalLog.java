@@ -204,11 +204,12 @@ final class WalLog implements GroupLog {
   }
 
   @Override
-  public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
+  public void findHistoryStarts(
+      ToLongFunction<LogEntry> getProposalMillis, Consumer<IntToLongFunction> callback) {
     HistoryExtracts extracts = wal.getReaders().getExtracts();
     queryHistory(
-        cursor -> cursor.findStartMillisByOwner(extracts),
-        _ -> extracts.getWalStartMillis(),
+        cursor -> cursor.findStartMillisByOwner(extracts, getProposalMillis),
+        _ -> extracts.getNowMillis(),
         callback);
   }
 

@@ -90,8 +90,9 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend, Runnable onOverBu
   }
 
   @Override
-  public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
-    log.findHistoryStarts(callback);
+  public void findHistoryStarts(
+      ToLongFunction<LogEntry> getProposalMillis, Consumer<IntToLongFunction> callback) {
+    log.findHistoryStarts(getProposalMillis, callback);
   }
 
   @Override

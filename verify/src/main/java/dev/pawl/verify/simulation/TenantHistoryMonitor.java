@@ -104,6 +104,7 @@ final class TenantHistoryMonitor {
         reader,
         () ->
             log.findHistoryStarts(
+                _ -> Long.MAX_VALUE,
                 starts -> {
                   compareEntries(subject, groupId, lastIndex, log, reader, starts);
                   onDone.run();
