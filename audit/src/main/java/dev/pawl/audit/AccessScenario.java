@@ -7,6 +7,10 @@ import static dev.pawl.protocol.ErrorCode.QUOTA_EXCEEDED;
 import static dev.pawl.protocol.ErrorCode.UNAUTHENTICATED;
 
 import dev.pawl.audit.HttpApi.Request;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.TraceGuest;
+import dev.pawl.audit.history.Violations;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;

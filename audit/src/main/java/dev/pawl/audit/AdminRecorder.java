@@ -2,9 +2,18 @@ package dev.pawl.audit;
 
 import static dev.pawl.audit.Workload.STREAM;
 
-import dev.pawl.audit.History.Deployment;
-import dev.pawl.audit.InstanceHistory.Read;
-import dev.pawl.audit.InstanceHistory.Reset;
+import dev.pawl.audit.history.GenerationMismatch;
+import dev.pawl.audit.history.GuestModel;
+import dev.pawl.audit.history.GuestModule;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.History.Deployment;
+import dev.pawl.audit.history.InstanceHistory;
+import dev.pawl.audit.history.InstanceHistory.Read;
+import dev.pawl.audit.history.InstanceHistory.Reset;
+import dev.pawl.audit.history.Interval;
+import dev.pawl.audit.history.Outcome;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.SentMessage;
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Change;

@@ -1,5 +1,7 @@
 package dev.pawl.audit;
 
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.Interval;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.util.function.Supplier;

@@ -1,5 +1,8 @@
 package dev.pawl.audit;
 
+import dev.pawl.audit.checkers.HistoryChecker;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.SentMessage;
 import dev.pawl.client.ClientOptions;
 import java.net.URI;
 import java.nio.file.Path;

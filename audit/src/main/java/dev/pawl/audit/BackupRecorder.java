@@ -4,9 +4,13 @@ import static dev.pawl.audit.PipelineRecorder.FIRST_STREAM;
 import static dev.pawl.audit.PipelineRecorder.MODULE;
 import static dev.pawl.audit.PipelineRecorder.SECOND_STREAM;
 
+import dev.pawl.audit.checkers.PipelineChecker;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.Report;
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
-import dev.pawl.backup.ObjectStore;
+import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;

@@ -3,6 +3,7 @@ package dev.pawl.audit;
 import static dev.pawl.audit.PipelineRecorder.FIRST_STREAM;
 import static dev.pawl.audit.PipelineRecorder.MODULE;
 
+import dev.pawl.audit.history.Promise;
 import dev.pawl.client.Admin;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Message;

@@ -5,7 +5,13 @@ import static dev.pawl.audit.Workload.STREAM;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import dev.pawl.audit.InstanceHistory.Read;
+import dev.pawl.audit.history.Channel;
+import dev.pawl.audit.history.GuestModule;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.InstanceHistory;
+import dev.pawl.audit.history.InstanceHistory.Read;
+import dev.pawl.audit.history.Interval;
+import dev.pawl.audit.history.SentMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

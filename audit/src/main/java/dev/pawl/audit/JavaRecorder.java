@@ -1,5 +1,12 @@
 package dev.pawl.audit;
 
+import dev.pawl.audit.history.Channel;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.InstanceHistory;
+import dev.pawl.audit.history.Outcome;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.SentMessage;
+import dev.pawl.audit.history.Step;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.Message;
 import dev.pawl.client.NamedSource;

@@ -2,6 +2,11 @@ package dev.pawl.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.audit.history.Channel;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.InstanceHistory;
+import dev.pawl.audit.history.Interval;
+import dev.pawl.audit.history.SentMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

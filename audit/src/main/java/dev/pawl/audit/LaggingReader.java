@@ -1,5 +1,10 @@
 package dev.pawl.audit;
 
+import dev.pawl.audit.history.GuestModule;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.Step;
+import dev.pawl.audit.history.Violations;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;

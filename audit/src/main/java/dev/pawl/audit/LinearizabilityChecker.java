@@ -1,6 +1,7 @@
 package dev.pawl.audit;
 
 import dev.pawl.audit.Operation.Effect;
+import dev.pawl.audit.history.Interval;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.pawl.audit;
 
+import dev.pawl.audit.history.History;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 

@@ -3,6 +3,11 @@ package dev.pawl.audit;
 import static dev.pawl.audit.HttpApi.JSON;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.pawl.audit.checkers.ConfigChecker;
+import dev.pawl.audit.checkers.PipelineChecker;
+import dev.pawl.audit.history.GuestCompiler;
+import dev.pawl.audit.history.Outcome;
+import dev.pawl.audit.history.Report;
 import dev.pawl.client.Message;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.audit.HttpApi.Request;
 import dev.pawl.audit.Operation.Effect;
+import dev.pawl.audit.history.Promise;
 import dev.pawl.protocol.Quotas;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,6 +4,9 @@ import static dev.pawl.audit.PipelineRecorder.FIRST_STREAM;
 import static dev.pawl.audit.PipelineRecorder.MODULE;
 import static dev.pawl.audit.PipelineRecorder.SECOND_STREAM;
 
+import dev.pawl.audit.checkers.PipelineChecker;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.Report;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;

@@ -2,6 +2,11 @@ package dev.pawl.audit;
 
 import static dev.pawl.audit.Workload.STREAM;
 
+import dev.pawl.audit.history.Channel;
+import dev.pawl.audit.history.GuestModel;
+import dev.pawl.audit.history.GuestModule;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.Promise;
 import dev.pawl.client.Admin;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;

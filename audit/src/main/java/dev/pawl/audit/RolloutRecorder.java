@@ -3,6 +3,7 @@ package dev.pawl.audit;
 import static dev.pawl.audit.PipelineRecorder.MODULE;
 import static dev.pawl.audit.PipelineRecorder.SECOND_STREAM;
 
+import dev.pawl.audit.history.Promise;
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.ErrorCode;

@@ -6,7 +6,9 @@ import static dev.pawl.protocol.ErrorCode.NOT_FOUND;
 import static dev.pawl.protocol.ErrorCode.NO_MODULE;
 
 import dev.pawl.audit.Operation.Effect;
-import dev.pawl.audit.TraceGuest.Entry;
+import dev.pawl.audit.history.Interval;
+import dev.pawl.audit.history.ModuleModel;
+import dev.pawl.audit.history.TraceGuest.Entry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,8 @@ package dev.pawl.audit;
 import static dev.pawl.audit.Answer.Status.DONE;
 
 import dev.pawl.audit.Operation.Effect;
+import dev.pawl.audit.history.Interval;
+import dev.pawl.audit.history.Promise;
 import dev.pawl.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,5 +1,8 @@
 package dev.pawl.audit;
 
+import dev.pawl.audit.history.GuestCompiler;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.Promise;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.OutputConsumer;

@@ -1,5 +1,11 @@
 package dev.pawl.audit;
 
+import dev.pawl.audit.history.GuestModule;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.InstanceHistory;
+import dev.pawl.audit.history.Outcome;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.SentMessage;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;

@@ -1,6 +1,7 @@
 /**
  * Records what clients send and get back while something else injects faults, and checks that
- * history against each {@link dev.pawl.audit.Promise}. It uses only Pawl's public interfaces.
+ * history against each {@link dev.pawl.audit.history.Promise}. It uses only Pawl's public
+ * interfaces.
  */
 @NullMarked
 package dev.pawl.audit;

@@ -2,7 +2,7 @@ package dev.pawl.audit;
 
 import static dev.pawl.audit.Answer.Status.DONE;
 import static dev.pawl.audit.Answer.Status.NO_ANSWER;
-import static dev.pawl.audit.TraceGuest.UPGRADE_ID;
+import static dev.pawl.audit.history.TraceGuest.UPGRADE_ID;
 import static dev.pawl.protocol.ErrorCode.INVALID_ARGUMENT;
 import static dev.pawl.protocol.ErrorCode.NOT_FOUND;
 import static dev.pawl.protocol.ErrorCode.NO_MODULE;
@@ -13,7 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.audit.AccessScenario.Target;
 import dev.pawl.audit.StreamModel.Deployment;
-import dev.pawl.audit.TraceGuest.Entry;
+import dev.pawl.audit.history.Interval;
+import dev.pawl.audit.history.ModuleModel;
+import dev.pawl.audit.history.Promise;
+import dev.pawl.audit.history.TraceGuest.Entry;
+import dev.pawl.audit.history.Violations;
 import dev.pawl.protocol.Quotas;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,11 @@ package dev.pawl.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.audit.checkers.HistoryChecker;
+import dev.pawl.audit.history.Channel;
+import dev.pawl.audit.history.GuestModel;
+import dev.pawl.audit.history.History;
+import dev.pawl.audit.history.Promise;
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;

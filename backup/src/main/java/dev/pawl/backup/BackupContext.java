@@ -1,4 +1,6 @@
 package dev.pawl.backup;
 
+import dev.pawl.backup.repository.Repository;
+
 /** What each operation of {@link Backups} works with. */
 record BackupContext(Repository repository, Workers workers, BackupProgress progress) {}

@@ -1,5 +1,7 @@
 package dev.pawl.backup;
 
+import dev.pawl.backup.repository.Manifest;
+import dev.pawl.backup.repository.Repository;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedForward;
 import dev.pawl.protocol.BackupItem.SavedForwardMark;

@@ -1,12 +1,18 @@
 package dev.pawl.backup;
 
+import dev.pawl.backup.repository.ChunkIndex;
+import dev.pawl.backup.repository.DamagedBackupException;
+import dev.pawl.backup.repository.Manifest;
+import dev.pawl.backup.repository.PackWriter;
+import dev.pawl.backup.repository.Repository;
+import dev.pawl.backup.repository.StoredObject;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.frames.RecordCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

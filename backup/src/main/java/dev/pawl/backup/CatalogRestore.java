@@ -3,6 +3,8 @@ package dev.pawl.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.backup.repository.Manifest;
+import dev.pawl.backup.repository.StoredObject;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogBackup.SavedToken;
@@ -15,20 +17,20 @@ import dev.pawl.protocol.CatalogRequest.ModuleIds;
 import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.ConnectorBinding;
-import dev.pawl.protocol.ConnectorBinding.StreamBinding;
-import dev.pawl.protocol.ConnectorBinding.UsedName;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.ConnectorBinding;
+import dev.pawl.protocol.values.ConnectorBinding.StreamBinding;
+import dev.pawl.protocol.values.ConnectorBinding.UsedName;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -186,7 +188,7 @@ final class CatalogRestore {
     return cluster.repeatTask(
         RENEWAL_INTERVAL,
         () -> {
-          var _ = cluster.call(Frames.CATALOG_GROUP, renewal);
+          var _ = cluster.call(Routing.CATALOG_GROUP, renewal);
         });
   }
 

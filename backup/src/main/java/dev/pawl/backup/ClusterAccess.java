@@ -5,13 +5,13 @@ import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.LedgerPage;
 import dev.pawl.protocol.CatalogRequest.ReadLedger;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,7 @@ public interface ClusterAccess {
   }
 
   default <R extends Record> R callCatalog(CatalogRequest<R> request) {
-    return await(call(Frames.CATALOG_GROUP, request));
+    return await(call(Routing.CATALOG_GROUP, request));
   }
 
   /** Reads every page of the ledger, or returns null if {@code catalog}'s cluster has none. */

@@ -1,6 +1,5 @@
 package dev.pawl.backup;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.BackupPage;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
@@ -10,6 +9,7 @@ import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
 import dev.pawl.protocol.PartitionRequest.TakeCut;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

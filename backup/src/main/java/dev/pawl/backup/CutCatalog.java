@@ -7,6 +7,7 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.frames.BackupItems;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,7 +58,7 @@ final class CutCatalog {
       return _ -> {};
     }
     return items -> {
-      for (BackupItem item : BackupItem.decodeAll(items)) {
+      for (BackupItem item : BackupItems.decodeAll(items)) {
         StreamDefinition removed = removedById.get(item.streamId());
         if (removed != null && item instanceof BackupItem.SavedForward) {
           throw createInterruption(removed, "was removed");

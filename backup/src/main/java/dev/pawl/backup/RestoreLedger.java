@@ -2,23 +2,24 @@ package dev.pawl.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.backup.repository.Manifest;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.BackupItem.SavedForward;
 import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedSequences;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.Token;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.ConnectorBinding;
 import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.Ledger.ErasedKey;
 import dev.pawl.protocol.Ledger.Eviction;
 import dev.pawl.protocol.Ledger.KeyDigest;
 import dev.pawl.protocol.Ledger.RevokedTokens;
 import dev.pawl.protocol.Ledger.StreamDigest;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.ConnectorBinding;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

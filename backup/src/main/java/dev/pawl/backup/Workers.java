@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs a task for many inputs. With a {@code threadCount} of 1, it uses the caller's thread. */
-record Workers(int threadCount) {
+public record Workers(int threadCount) {
   /** Returns the results in order. After a failure, it waits only for the tasks that run. */
   <T, R> List<R> mapAll(List<T> inputs, Function<T, R> task) {
     if (threadCount == 1) {
@@ -28,7 +28,7 @@ record Workers(int threadCount) {
     }
   }
 
-  <T> void runAll(List<T> inputs, Consumer<T> task) {
+  public <T> void runAll(List<T> inputs, Consumer<T> task) {
     mapAll(
         inputs,
         input -> {

@@ -2,6 +2,11 @@ package dev.pawl.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.backup.repository.ChunkIndex;
+import dev.pawl.backup.repository.Chunker;
+import dev.pawl.backup.repository.PackReader;
+import dev.pawl.backup.repository.PackWriter;
+import dev.pawl.backup.repository.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

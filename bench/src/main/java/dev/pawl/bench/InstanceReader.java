@@ -2,10 +2,10 @@ package dev.pawl.bench;
 
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

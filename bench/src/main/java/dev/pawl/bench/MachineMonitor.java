@@ -1,11 +1,11 @@
 package dev.pawl.bench;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.DurationBuckets;
 import dev.pawl.protocol.NodeRequest.GetMachineCounters;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
-import dev.pawl.protocol.Stage;
+import dev.pawl.protocol.time.DurationBuckets;
+import dev.pawl.protocol.values.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

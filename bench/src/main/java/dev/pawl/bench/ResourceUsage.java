@@ -1,6 +1,6 @@
 package dev.pawl.bench;
 
-import dev.pawl.protocol.Stage;
+import dev.pawl.protocol.values.Stage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

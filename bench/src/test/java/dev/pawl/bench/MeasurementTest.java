@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.pawl.bench.Session.Measurements;
 import dev.pawl.bench.workload.WorkloadKind;
-import dev.pawl.protocol.DurationBuckets;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
-import dev.pawl.protocol.Stage;
+import dev.pawl.protocol.time.DurationBuckets;
+import dev.pawl.protocol.values.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

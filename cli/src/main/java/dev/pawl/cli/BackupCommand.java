@@ -3,10 +3,13 @@ package dev.pawl.cli;
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.Backups.Summary;
 import dev.pawl.backup.ClusterAccess;
-import dev.pawl.backup.DamagedBackupException;
-import dev.pawl.backup.ObjectStore;
 import dev.pawl.backup.RestoreOptions;
 import dev.pawl.backup.RestoreResult;
+import dev.pawl.backup.repository.DamagedBackupException;
+import dev.pawl.backup.repository.ObjectStore;
+import dev.pawl.cli.options.ClientCommand;
+import dev.pawl.cli.terminal.Printer;
+import dev.pawl.cli.terminal.Progress;
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.local.ClusterOptions;
 import dev.pawl.server.rendering.Row;
@@ -74,14 +77,14 @@ final class BackupCommand {
     private boolean isFull;
 
     @Override
-    void validateArguments() {
+    public void validateArguments() {
       if (keptCount != null && keptCount < 1) {
         throw createUsageError("--keep must be positive");
       }
     }
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       try (ObjectStore store = ObjectStore.open(target.location)) {
         Backups backups = new Backups(store);
         Summary backup;
@@ -129,7 +132,7 @@ final class BackupCommand {
     private boolean acceptsIncompleteLedger;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       try (ObjectStore store = ObjectStore.open(target.location)) {
         Backups backups = new Backups(store);
         String id = backups.resolveId(backup.id);

@@ -1,5 +1,9 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.OneStreamCommand;
+import dev.pawl.cli.terminal.BulkErrors;
+import dev.pawl.cli.terminal.Printer;
+import dev.pawl.cli.terminal.TerminalText;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
@@ -27,7 +31,7 @@ final class DeadLetterCommand {
   @Command(name = "list", description = "Lists a stream's dead letters with input and reason.")
   static final class ListAll extends OneStreamCommand {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client
           .getAdmin()
           .forEachDeadLetter(
@@ -51,7 +55,7 @@ final class DeadLetterCommand {
     abstract boolean isDiscard();
 
     @Override
-    final void run(PawlClient client, Printer printer) {
+    public final void run(PawlClient client, Printer printer) {
       selectIds(client);
       List<ErrorCode> errorCodes = new ArrayList<>();
       AtomicBoolean hasSuccess = new AtomicBoolean();

@@ -2,16 +2,22 @@ package dev.pawl.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.cli.options.ClientCommand;
+import dev.pawl.cli.options.ModuleFiles;
+import dev.pawl.cli.options.ModuleName;
+import dev.pawl.cli.terminal.Printer;
+import dev.pawl.cli.terminal.Progress;
+import dev.pawl.cli.terminal.TerminalText;
 import dev.pawl.client.Admin;
 import dev.pawl.client.InstanceImport;
 import dev.pawl.client.PawlClient;
 import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.values.Limits;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.io.IOException;
@@ -85,7 +91,7 @@ final class InstanceCommand {
     }
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client
           .getAdmin()
           .changeInstance(name.tenant(), name.stream(), name.module(), key, change, ifGeneration);
@@ -107,7 +113,7 @@ final class InstanceCommand {
     private boolean listsOnlyOutdated;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       ModuleDefinition module =
           client.getAdmin().getModule(name.tenant(), name.stream(), name.module());
       AtomicLong listedCount = new AtomicLong();
@@ -134,7 +140,7 @@ final class InstanceCommand {
   @Command(name = "get", description = "Shows an instance's committed state and timers.")
   static final class Get extends OneInstance {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       printer.printRecord(
           Rows.describeInstance(
               client.getAdmin().getInstance(name.tenant(), name.stream(), name.module(), key)));
@@ -171,7 +177,7 @@ final class InstanceCommand {
     private @Nullable String ifStateSha256;
 
     @Override
-    void validateArguments() {
+    public void validateArguments() {
       if (ifStateSha256 != null && ifGeneration == null) {
         throw createUsageError("--if-state-sha256 needs --if-generation");
       } else if (ifEtag != null && ifGeneration != null) {
@@ -180,7 +186,7 @@ final class InstanceCommand {
     }
 
     @Override
-    void run(PawlClient client, Printer printer) throws IOException {
+    public void run(PawlClient client, Printer printer) throws IOException {
       byte[] state = ModuleFiles.readBytes(stateFile, "state", Limits.MAX_STATE_BYTES);
       Admin admin = client.getAdmin();
       if (ifEtag != null) {
@@ -223,7 +229,7 @@ final class InstanceCommand {
     private boolean overwrites;
 
     @Override
-    void run(PawlClient client, Printer printer) throws IOException {
+    public void run(PawlClient client, Printer printer) throws IOException {
       if (Files.exists(file) && !Files.isRegularFile(file)) {
         throw new PawlException(
             ErrorCode.INVALID_ARGUMENT,
@@ -282,14 +288,14 @@ final class InstanceCommand {
     private @Nullable Long ifGeneration;
 
     @Override
-    void validateArguments() {
+    public void validateArguments() {
       if (selectsAll == (key != null) || (selectsAll && ifGeneration != null)) {
         throw createUsageError("Specify either KEY or --all; only KEY takes --if-generation");
       }
     }
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       if (key == null) {
         long count = client.getAdmin().evictInstances(name.tenant(), name.stream(), name.module());
         printer.printOutcome(
@@ -313,7 +319,7 @@ final class InstanceCommand {
           "Executes an instance's retained history again, and fails if the result differs.")
   static final class ReplayHistory extends OneInstance {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       Replay replay =
           client.getAdmin().replayInstance(name.tenant(), name.stream(), name.module(), key);
       printer.printRecordWithRows(

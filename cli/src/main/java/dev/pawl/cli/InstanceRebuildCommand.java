@@ -1,5 +1,9 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.terminal.BulkErrors;
+import dev.pawl.cli.terminal.Printer;
+import dev.pawl.cli.terminal.Progress;
+import dev.pawl.cli.terminal.TerminalText;
 import dev.pawl.client.Admin;
 import dev.pawl.client.ModuleStats;
 import dev.pawl.client.PawlClient;
@@ -39,7 +43,7 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
   private final SequencedSet<ErrorCode> errorCodes = new LinkedHashSet<>();
 
   @Override
-  void validateArguments() {
+  public void validateArguments() {
     if (selectsAll == (key != null)) {
       throw createUsageError("Specify either KEY or --all");
     }
@@ -49,7 +53,7 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
   }
 
   @Override
-  void run(PawlClient client, Printer printer) {
+  public void run(PawlClient client, Printer printer) {
     Admin admin = client.getAdmin();
     if (key == null) {
       reportSummary(rebuildAll(admin, printer), printer);

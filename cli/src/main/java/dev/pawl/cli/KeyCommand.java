@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.OneStreamCommand;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.rendering.Row;
 import picocli.CommandLine.Command;
@@ -24,7 +26,7 @@ final class KeyCommand {
     private String key;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().eraseKey(name.tenant(), name.stream(), key);
       printer.printOutcome(
           "Erased key " + key + " of " + name + ".",

@@ -1,5 +1,10 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.ClientCommand;
+import dev.pawl.cli.options.InputOptions;
+import dev.pawl.cli.options.ModuleFiles;
+import dev.pawl.cli.options.ModuleName;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
@@ -127,7 +132,7 @@ final class ModuleCommand {
     }
 
     @Override
-    void run(PawlClient client, Printer printer) throws IOException {
+    public void run(PawlClient client, Printer printer) throws IOException {
       byte[] wasm = ModuleFiles.readBinary(file, warmUpFile, inputOptions);
       Deployment deployment =
           client
@@ -163,7 +168,7 @@ final class ModuleCommand {
     private @Nullable String scope;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       for (StreamDefinition stream : findStreams(client.getAdmin())) {
         for (ModuleDefinition module : stream.modules()) {
           ModuleName name = new ModuleName(stream.tenant(), stream.name(), module.name());
@@ -184,7 +189,7 @@ final class ModuleCommand {
   @Command(name = "versions", description = "Lists a module's versions since its last reset.")
   static final class ListVersions extends OneModule {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client
           .getAdmin()
           .getModule(name.tenant(), name.stream(), name.module())
@@ -206,7 +211,7 @@ final class ModuleCommand {
     private int version;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       Deployment deployment =
           client.getAdmin().restoreVersion(name.tenant(), name.stream(), name.module(), version);
       ModuleDefinition.Version current = deployment.module().getCurrentVersion();
@@ -225,7 +230,7 @@ final class ModuleCommand {
   @Command(name = "remove", description = "Removes a module with its instances.")
   static final class Remove extends OneModule {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().removeModule(name.tenant(), name.stream(), name.module());
       printer.printOutcome("Removed module " + name + ".", createRow(name));
     }

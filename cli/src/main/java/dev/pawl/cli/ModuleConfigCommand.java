@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.ModuleFiles;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.ModuleConfig;
@@ -26,7 +28,7 @@ final class ModuleConfigCommand {
     private Path file;
 
     @Override
-    void run(PawlClient client, Printer printer) throws IOException {
+    public void run(PawlClient client, Printer printer) throws IOException {
       Deployment deployment =
           client
               .getAdmin()
@@ -43,7 +45,7 @@ final class ModuleConfigCommand {
   @Command(name = "get", description = "Prints the current configuration.")
   static final class GetConfig extends ModuleCommand.OneModule {
     @Override
-    void run(PawlClient client, Printer printer) throws IOException {
+    public void run(PawlClient client, Printer printer) throws IOException {
       ModuleConfig current =
           client.getAdmin().getModuleConfig(name.tenant(), name.stream(), name.module());
       printer.printFile(

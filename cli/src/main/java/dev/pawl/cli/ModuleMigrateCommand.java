@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.terminal.BulkErrors;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.MigrationCounts;
@@ -14,7 +16,7 @@ import picocli.CommandLine.Command;
         "Converts the idle instances to the current layout, so that the next binary need not.")
 final class ModuleMigrateCommand extends ModuleCommand.OneModule {
   @Override
-  void run(PawlClient client, Printer printer) {
+  public void run(PawlClient client, Printer printer) {
     MigrationCounts counts =
         client.getAdmin().migrateInstances(name.tenant(), name.stream(), name.module());
     String sentence = "Converted %,d instances of %s.".formatted(counts.convertedCount(), name);

@@ -1,10 +1,13 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.InputOptions;
+import dev.pawl.cli.options.ModuleFiles;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestModule;

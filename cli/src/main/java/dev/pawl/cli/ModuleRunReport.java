@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.terminal.Printer;
+import dev.pawl.cli.terminal.TerminalText;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.PartitionRequest.Timer;

@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.OneStreamCommand;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
@@ -18,7 +20,7 @@ final class NamedSourceCommand {
   @Command(name = "list", description = "Lists a stream's named sources.")
   static final class ListAll extends OneStreamCommand {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client
           .getAdmin()
           .listSources(name.tenant(), name.stream())
@@ -39,7 +41,7 @@ final class NamedSourceCommand {
     private boolean isId;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       if (isId) {
         client.getAdmin().deleteSourceById(name.tenant(), name.stream(), source);
       } else {

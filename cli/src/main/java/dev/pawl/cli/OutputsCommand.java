@@ -2,6 +2,12 @@ package dev.pawl.cli;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.pawl.cli.options.BatchCommand;
+import dev.pawl.cli.options.OutputScopeCommand;
+import dev.pawl.cli.options.StreamName;
+import dev.pawl.cli.terminal.Printer;
+import dev.pawl.cli.terminal.Progress;
+import dev.pawl.cli.terminal.StandardStream;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
@@ -73,12 +79,12 @@ final class OutputsCommand extends OutputScopeCommand {
   private long lastCommitNanos = System.nanoTime();
 
   @Override
-  List<String> getArguments() {
+  public List<String> getArguments() {
     return arguments;
   }
 
   @Override
-  void run(PawlClient client, Printer printer) throws IOException {
+  public void run(PawlClient client, Printer printer) throws IOException {
     requireSafeDestination();
     Shard selectedShard = Shard.parse(shard);
     int streamId = findStreamId(client);

@@ -2,11 +2,16 @@ package dev.pawl.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.backup.DamagedBackupException;
+import dev.pawl.backup.repository.DamagedBackupException;
 import dev.pawl.bench.BenchCommand;
 import dev.pawl.cli.cluster.ClusterCommand;
 import dev.pawl.cli.cluster.NodeCommand;
 import dev.pawl.cli.demo.DemoCommand;
+import dev.pawl.cli.options.ModuleName;
+import dev.pawl.cli.options.StreamName;
+import dev.pawl.cli.send.SendCommand;
+import dev.pawl.cli.terminal.StandardStream;
+import dev.pawl.cli.terminal.TerminalText;
 import dev.pawl.connectors.ConnectorCommand;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;

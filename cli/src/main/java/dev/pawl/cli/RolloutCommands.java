@@ -2,6 +2,9 @@ package dev.pawl.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.cli.options.ModuleName;
+import dev.pawl.cli.terminal.Printer;
+import dev.pawl.cli.terminal.TextPrinter;
 import dev.pawl.client.ModuleStats;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.Deployment;
@@ -44,7 +47,7 @@ final class RolloutCommands {
     private int percent = Rollout.FULL_PERCENT;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       Deployment deployment =
           client.getAdmin().promoteRollout(name.tenant(), name.stream(), name.module(), percent);
       printer.printOutcome(describeChange(name, deployment), describeDeployment(deployment));
@@ -58,7 +61,7 @@ final class RolloutCommands {
   static final class Abort extends ModuleCommand.OneModule {
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       Deployment deployment =
           client.getAdmin().abortRollout(name.tenant(), name.stream(), name.module());
       var current = deployment.module().getCurrentVersion();
@@ -79,7 +82,7 @@ final class RolloutCommands {
           "Compares the callbacks, traps, outputs and fuel of the last rollout's versions.")
   static final class Stats extends ModuleCommand.OneModule {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       ModuleStats stats =
           client.getAdmin().getModuleStats(name.tenant(), name.stream(), name.module());
       if (printer instanceof TextPrinter) {

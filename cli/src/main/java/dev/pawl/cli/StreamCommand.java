@@ -1,5 +1,9 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.ClientCommand;
+import dev.pawl.cli.options.OneStreamCommand;
+import dev.pawl.cli.options.StreamName;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.StreamDefinition;
@@ -27,7 +31,7 @@ final class StreamCommand {
     private @Nullable String tenant;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       for (StreamDefinition stream : client.getAdmin().listStreams(tenant)) {
         printer.printRow(
             createRow(StreamName.of(stream))
@@ -49,7 +53,7 @@ final class StreamCommand {
     private boolean discardsForwarded;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().removeStream(name.tenant(), name.stream(), discardsForwarded);
       printer.printOutcome("Removed stream " + name + ".", createRow(name));
     }

@@ -1,5 +1,8 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.OutputScopeCommand;
+import dev.pawl.cli.options.StreamName;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
@@ -33,12 +36,12 @@ final class SubscriptionCommand {
     private List<String> arguments = new ArrayList<>();
 
     @Override
-    List<String> getArguments() {
+    public List<String> getArguments() {
       return arguments;
     }
 
     @Override
-    int getTrailingArgumentCount() {
+    public int getTrailingArgumentCount() {
       return 1;
     }
 
@@ -55,7 +58,7 @@ final class SubscriptionCommand {
     private boolean replacesDefault;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().createSubscription(findStreamId(client), getName(), replacesDefault);
       printer.printOutcome("Subscription " + getName() + " is ready.", createRow(getName()));
     }
@@ -67,12 +70,12 @@ final class SubscriptionCommand {
     private List<String> arguments = new ArrayList<>();
 
     @Override
-    List<String> getArguments() {
+    public List<String> getArguments() {
       return arguments;
     }
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client
           .getAdmin()
           .describeSubscriptions(findStreamId(client))
@@ -88,7 +91,7 @@ final class SubscriptionCommand {
     private boolean discardsUnread;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().deleteSubscription(findStreamId(client), getName(), discardsUnread);
       printer.printOutcome("Deleted subscription " + getName() + ".", createRow(getName()));
     }

@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.ClientCommand;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.Tenant;
@@ -46,7 +48,7 @@ final class TenantCommand {
   @Command(name = "create", description = "Creates a tenant, unless it exists.")
   static final class Create extends OneTenant {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       printer.printOutcome(
           "Tenant " + tenant + " is ready.", createRow(client.getAdmin().createTenant(tenant)));
     }
@@ -55,7 +57,7 @@ final class TenantCommand {
   @Command(name = "list", description = "Lists the tenants that the token can reach.")
   static final class ListAll extends ClientCommand {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().listTenants().forEach(tenant -> printer.printRow(createRow(tenant)));
     }
   }
@@ -65,7 +67,7 @@ final class TenantCommand {
       description = "Removes a tenant with its streams, instances, outputs and tokens.")
   static final class Remove extends OneTenant {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().removeTenant(tenant);
       printer.printOutcome("Removed tenant " + tenant + ".", new Row().add("tenant", tenant));
     }
@@ -79,7 +81,7 @@ final class TenantCommand {
       })
   static final class AcceptLoss extends OneTenant {
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       List<String> names = client.getAdmin().acceptLoss(tenant);
       printer.printOutcome(
           "Released %d streams of tenant %s.".formatted(names.size(), tenant),
@@ -115,14 +117,14 @@ final class TenantCommand {
     }
 
     @Override
-    void validateArguments() {
+    public void validateArguments() {
       if (selectsDefaults == (tenant != null)) {
         throw createUsageError("Specify either TENANT or --default");
       }
     }
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       List<Limit> limits = new ArrayList<>();
       optionsByKind.forEach(
           (kind, option) -> {
@@ -161,7 +163,7 @@ final class TenantCommand {
     private @Nullable String tenant;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       Rows.describeUsage(client.getAdmin(), tenant).forEach(printer::printRow);
     }
   }

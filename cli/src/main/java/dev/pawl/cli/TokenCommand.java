@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.ClientCommand;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
@@ -50,14 +52,14 @@ final class TokenCommand {
     private @Nullable Duration lifetime;
 
     @Override
-    void validateArguments() {
+    public void validateArguments() {
       if (reachesAllTenants == (tenant != null)) {
         throw createUsageError("Specify either TENANT or --all-tenants");
       }
     }
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       IssuedToken issued = client.getAdmin().createToken(tenant, role, lifetime);
       printer.printRecord(Rows.describeToken(issued.token()).add("token", issued.secret()));
     }
@@ -69,7 +71,7 @@ final class TokenCommand {
     private @Nullable String tenant;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client
           .getAdmin()
           .listTokens(tenant)
@@ -89,14 +91,14 @@ final class TokenCommand {
     private boolean resumesAll;
 
     @Override
-    void validateArguments() {
+    public void validateArguments() {
       if (Stream.of(id != null, tenant != null, resumesAll).filter(isSet -> isSet).count() != 1) {
         throw createUsageError("Specify one of ID, --tenant and --all");
       }
     }
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       Admin admin = client.getAdmin();
       int count = id == null ? admin.resumeTokens(tenant) : admin.resumeToken(id) ? 1 : 0;
       printer.printOutcome(
@@ -111,7 +113,7 @@ final class TokenCommand {
     private String id;
 
     @Override
-    void run(PawlClient client, Printer printer) {
+    public void run(PawlClient client, Printer printer) {
       client.getAdmin().revokeToken(id);
       printer.printOutcome("Revoked token " + id + ".", new Row().add("id", id));
     }

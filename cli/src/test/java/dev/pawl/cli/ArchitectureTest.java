@@ -3,6 +3,9 @@ package dev.pawl.cli;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -15,9 +18,11 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependency rules of all modules. It lives here because this module sees every other. */
 class ArchitectureTest {
+  private static final int MAX_CLASSES_PER_PACKAGE = 30;
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -74,9 +79,21 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  @Test
-  void serverPackagesHaveNoCycle() {
-    slices().matching("dev.pawl.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"protocol", "sandbox", "storage", "control", "server", "backup", "verify", "cli"})
+  void packagesAreSmallAndHaveNoCycle(String module) {
+    JavaClasses classes = CLASSES.that(resideInAnyPackage(toPatterns(module)));
+    slices().matching("dev.(**)").should().beFreeOfCycles().check(classes);
+    assertThat(
+            classes.stream()
+                .filter(JavaClass::isTopLevelClass)
+                .filter(type -> !type.getSimpleName().equals("package-info"))
+                .collect(groupingBy(JavaClass::getPackageName, counting())))
+        .isNotEmpty()
+        .allSatisfy(
+            (name, classCount) ->
+                assertThat(classCount).as(name).isLessThanOrEqualTo(MAX_CLASSES_PER_PACKAGE));
   }
 
   @Test

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
-import dev.pawl.backup.ObjectStore;
 import dev.pawl.backup.RestoreOptions;
+import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
@@ -27,7 +27,7 @@ import dev.pawl.protocol.PartitionRequest.SkipCounters;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import dev.pawl.server.local.Polling;

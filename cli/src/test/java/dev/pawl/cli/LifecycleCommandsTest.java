@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.client.InstanceImport;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
-import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.wire.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Routing;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,7 +69,7 @@ class RolloutCommandsTest extends ClientCommandsTestBase {
           List.of(
               new PromoteRollout(tenant, "gps", "appender", 100, 2),
               new AbortRollout(tenant, "gps", "appender", 2))) {
-        assertThatThrownBy(() -> PawlClient.await(client.call(Frames.CATALOG_GROUP, request)))
+        assertThatThrownBy(() -> PawlClient.await(client.call(Routing.CATALOG_GROUP, request)))
             .hasMessageContaining("version 4 of module appender started after this request");
       }
     }

@@ -10,7 +10,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
 import dev.pawl.client.SendBuffer;
 import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Writer;

@@ -2,7 +2,6 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
@@ -31,13 +30,9 @@ import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
-import dev.pawl.protocol.ChangeId;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Etag;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.PartitionRequest;
@@ -69,12 +64,17 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Rollout;
-import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
-import dev.pawl.protocol.TokenSecrets;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Etag;
+import dev.pawl.protocol.frames.TokenSecrets;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.Sha256;
+import dev.pawl.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -874,11 +874,11 @@ public final class Admin {
 
   private <R extends Record> R callCatalog(CatalogRequest<R> request) {
     if (sharedChangeId == null || !request.isChange()) {
-      return call(Frames.CATALOG_GROUP, request);
+      return call(Routing.CATALOG_GROUP, request);
     }
     ChangeId changeId = sharedChangeId.withNonce(sharedChangeId.nonce() ^ hashArguments(request));
     return PawlClient.await(
-        client.callWithChangeId(Frames.CATALOG_GROUP, request, changeId, /* isShared= */ true));
+        client.callWithChangeId(Routing.CATALOG_GROUP, request, changeId, /* isShared= */ true));
   }
 
   /** Omits what a request has read or generated, which may differ in a repeat. */
@@ -910,7 +910,7 @@ public final class Admin {
     ChangeId changeId = beginChange();
     return PawlClient.await(
         client.callWithChangeId(
-            Frames.CATALOG_GROUP, createRequest.get(), changeId, /* isShared= */ false));
+            Routing.CATALOG_GROUP, createRequest.get(), changeId, /* isShared= */ false));
   }
 
   private <R extends Record> R call(int groupId, Request<R> request) {

@@ -2,9 +2,9 @@ package dev.pawl.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

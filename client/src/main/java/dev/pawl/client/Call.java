@@ -1,16 +1,16 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Operation.Effect;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

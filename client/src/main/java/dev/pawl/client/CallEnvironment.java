@@ -1,7 +1,7 @@
 package dev.pawl.client;
 
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -3,9 +3,9 @@ package dev.pawl.client;
 import static dev.pawl.protocol.NodeStatus.NO_CLUSTER;
 
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.values.Incarnation;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.WireWriter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -5,11 +5,11 @@ import static dev.pawl.protocol.PartitionRequest.UNCHECKED;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.Subscriptions;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Subscription;
 import java.util.Arrays;
 import java.util.List;
@@ -107,7 +107,7 @@ final class CursorCommitter {
 
   private CompletableFuture<List<Subscription>> listSubscriptions() {
     return client
-        .call(Frames.CATALOG_GROUP, new ListSubscriptions(streamId))
+        .call(Routing.CATALOG_GROUP, new ListSubscriptions(streamId))
         .thenApply(Subscriptions::subscriptions);
   }
 

@@ -1,6 +1,6 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.frames.MessageCursor;
 
 /**
  * A pending message with its own copy of its bytes. Only messages that fail or wait become objects.

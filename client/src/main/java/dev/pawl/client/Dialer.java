@@ -1,8 +1,8 @@
 package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.NodeTrustManager;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.frames.NodeTrustManager;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

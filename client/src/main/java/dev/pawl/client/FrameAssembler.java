@@ -1,7 +1,7 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

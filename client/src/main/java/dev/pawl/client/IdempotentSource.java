@@ -3,13 +3,13 @@ package dev.pawl.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.Sha256;
+import dev.pawl.protocol.wire.WireWriter;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HashMap;

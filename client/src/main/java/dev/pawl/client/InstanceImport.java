@@ -2,9 +2,7 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Etag;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Conflicts;
 import dev.pawl.protocol.PartitionRequest.FindConflicts;
@@ -12,6 +10,8 @@ import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.frames.Etag;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

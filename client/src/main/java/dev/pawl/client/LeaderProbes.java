@@ -3,11 +3,12 @@ package dev.pawl.client;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -62,7 +63,7 @@ final class LeaderProbes {
     RecordCodec.write(
         body,
         Request.class,
-        groupId == Frames.CATALOG_GROUP ? new DescribeStream("", "") : new CheckStream(0));
+        groupId == Routing.CATALOG_GROUP ? new DescribeStream("", "") : new CheckStream(0));
     if (connection.enqueue(Frames.CALL, groupId, Set.of(), body, handler)) {
       unansweredTargets.add(target);
       connection.flush();

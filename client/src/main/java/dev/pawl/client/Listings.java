@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.Admin.DeadLetterList;
 import dev.pawl.client.Admin.InstanceList;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.PartitionRequest.DeadLetters;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
@@ -25,6 +24,7 @@ import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,13 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Utf8;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.SendResults;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.frames.SendResults;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;

@@ -10,7 +10,7 @@ import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

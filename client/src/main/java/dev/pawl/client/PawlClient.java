@@ -3,10 +3,8 @@ package dev.pawl.client;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.Streams;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -17,6 +15,8 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ChangeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -199,7 +199,7 @@ public final class PawlClient implements AutoCloseable {
    * <p>The future fails with {@link ErrorCode#OUTCOME_UNKNOWN} if an attempt may have taken effect
    * without an answer, and with {@link ErrorCode#UNAVAILABLE} if it timed out with no effect.
    *
-   * @param groupId a partition, or {@link Frames#CATALOG_GROUP}
+   * @param groupId a partition, or {@link Routing#CATALOG_GROUP}
    */
   public <R extends Record> CompletableFuture<R> call(int groupId, Request<R> request) {
     return call(groupId, request, timeout);

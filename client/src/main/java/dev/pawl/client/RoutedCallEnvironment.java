@@ -2,8 +2,8 @@ package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.Frames;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

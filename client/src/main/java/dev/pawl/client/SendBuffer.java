@@ -1,6 +1,6 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
 
 /**

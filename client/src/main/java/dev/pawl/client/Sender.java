@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

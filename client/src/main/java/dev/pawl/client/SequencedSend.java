@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.frames.OrderTag;
 import org.jspecify.annotations.Nullable;
 
 /**

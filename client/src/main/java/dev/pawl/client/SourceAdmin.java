@@ -2,7 +2,6 @@ package dev.pawl.client;
 
 import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.ListedSource;
@@ -10,6 +9,7 @@ import dev.pawl.protocol.PartitionRequest.ListedSources;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenedMarks;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -103,7 +103,7 @@ record SourceAdmin(PawlClient client, int streamId) {
   private boolean tryReleaseStart(long sourceId) {
     try {
       return PawlClient.await(
-              client.call(Frames.CATALOG_GROUP, new ReleaseSourceStart(streamId, sourceId)))
+              client.call(Routing.CATALOG_GROUP, new ReleaseSourceStart(streamId, sourceId)))
           .exists();
     } catch (PawlException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {

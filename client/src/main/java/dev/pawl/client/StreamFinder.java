@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.CheckedStream;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 
@@ -38,7 +38,7 @@ final class StreamFinder {
     DescribeStream describe = new DescribeStream(tenant, stream);
     try {
       return await(
-          client.call(Frames.CATALOG_GROUP, describe, client.extendTimeout(LEADER_TIMEOUT)));
+          client.call(Routing.CATALOG_GROUP, describe, client.extendTimeout(LEADER_TIMEOUT)));
     } catch (PawlException e) {
       if (!Retries.isRetriable(e.getCode())) {
         throw e;
@@ -53,7 +53,7 @@ final class StreamFinder {
       }
     }
     // Only the leader can say that no stream has the name.
-    return await(client.call(Frames.CATALOG_GROUP, describe));
+    return await(client.call(Routing.CATALOG_GROUP, describe));
   }
 
   /** Asks the partitions in turn until one answers, and throws its error if it has one. */

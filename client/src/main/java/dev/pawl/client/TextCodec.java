@@ -1,9 +1,9 @@
 package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.MalformedDataException;
 import java.util.Base64;
 import java.util.function.Function;
 

@@ -2,7 +2,7 @@ package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * Adds warm-up messages to a module's binary. They run before its image is taken, with their

@@ -3,7 +3,6 @@ package dev.pawl.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ErrorCode;
@@ -14,6 +13,7 @@ import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

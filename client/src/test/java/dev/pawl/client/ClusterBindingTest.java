@@ -3,9 +3,9 @@ package dev.pawl.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.values.Incarnation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -4,12 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Incarnation;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -17,7 +13,6 @@ import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.ReportRefusal;
 import dev.pawl.protocol.NodeRequest.Welcome;
-import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
@@ -40,13 +35,18 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Routing;
-import dev.pawl.protocol.SendResults;
-import dev.pawl.protocol.SendResults.Outcome;
-import dev.pawl.protocol.SequenceGap;
 import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.frames.OrderTag;
+import dev.pawl.protocol.frames.SendResults;
+import dev.pawl.protocol.frames.SendResults.Outcome;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.Incarnation;
+import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -189,7 +189,7 @@ final class FakeCluster implements AutoCloseable {
   }
 
   synchronized void setCatalogLeader(int nodeId) {
-    leaderIds[Frames.CATALOG_GROUP] = nodeId;
+    leaderIds[Routing.CATALOG_GROUP] = nodeId;
   }
 
   synchronized void forgetMarks() {

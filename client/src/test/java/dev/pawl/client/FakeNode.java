@@ -1,7 +1,7 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.WireWriter;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;

@@ -2,11 +2,11 @@ package dev.pawl.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -7,11 +7,11 @@ import static dev.pawl.client.SendStatus.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,7 @@ package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Routing;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -29,7 +29,7 @@ final class CreationMonitor {
             () -> {
               Set<TopicPartition> partitions = Set.copyOf(buffers.keySet());
               return client
-                  .call(Frames.CATALOG_GROUP, new ResolveRoute("", "", "", false))
+                  .call(Routing.CATALOG_GROUP, new ResolveRoute("", "", "", false))
                   .thenCompose(
                       target ->
                           checkpoints

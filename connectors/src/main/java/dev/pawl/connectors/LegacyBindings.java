@@ -1,10 +1,10 @@
 package dev.pawl.connectors;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.RouteTarget;
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package dev.pawl.connectors;
 
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

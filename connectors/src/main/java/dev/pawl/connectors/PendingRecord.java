@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.client.Message;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.wire.Bytes;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 

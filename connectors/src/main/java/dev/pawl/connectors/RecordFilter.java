@@ -2,9 +2,9 @@ package dev.pawl.connectors;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;

@@ -4,10 +4,10 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.FindSink;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
-import dev.pawl.protocol.ConnectorBinding.SinkName;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ConnectorBinding.SinkName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +70,6 @@ final class SinkRegistration {
   }
 
   private SinkName callCatalog(CatalogRequest<SinkName> request) {
-    return PawlClient.await(client.call(Frames.CATALOG_GROUP, request));
+    return PawlClient.await(client.call(Routing.CATALOG_GROUP, request));
   }
 }

@@ -2,10 +2,10 @@ package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -96,7 +96,7 @@ final class SourceCommand extends ConnectorRunner {
   private void waitForClusterVersion(PawlClient client) {
     for (int attempt = 0; !isStopping(); attempt++) {
       try {
-        PawlClient.await(client.call(Frames.CATALOG_GROUP, new ResolveRoute("", "", "", false)));
+        PawlClient.await(client.call(Routing.CATALOG_GROUP, new ResolveRoute("", "", "", false)));
         return;
       } catch (PawlException e) {
         if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {

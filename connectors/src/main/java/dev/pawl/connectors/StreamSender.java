@@ -9,14 +9,14 @@ import dev.pawl.client.SendStatus;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.CatalogRequest.RouteTarget;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
@@ -198,7 +198,7 @@ final class StreamSender {
         context
             .client()
             .call(
-                Frames.CATALOG_GROUP,
+                Routing.CATALOG_GROUP,
                 new ResolveRoute(
                     route.tenant(), route.stream(), progress.getSourcePrefix(), writesDeadLetters))
             .thenCompose(this::learnOrigin)
@@ -322,7 +322,7 @@ final class StreamSender {
   private State storeStart(NamedSource source, SourceStart start) {
     context.targetsByRoute().remove(route);
     return new Binding(
-        source, context.client().call(Frames.CATALOG_GROUP, new SetSourceStart(start)));
+        source, context.client().call(Routing.CATALOG_GROUP, new SetSourceStart(start)));
   }
 
   private State finishBinding(Binding binding) {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
-import dev.pawl.backup.ObjectStore;
+import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;

@@ -1,9 +1,9 @@
 package dev.pawl.connectors;
 
 import dev.pawl.connectors.PartitionProgress.Resumption;
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -4,7 +4,7 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
-import dev.pawl.backup.ObjectStore;
+import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;

@@ -1,6 +1,6 @@
 package dev.pawl.control;
 
-import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.values.ClusterFeature;
 
 /**
  * Timeouts and bounds of the control plane.

@@ -1,15 +1,15 @@
 package dev.pawl.engine;
 
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ModuleDefinition;
-import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.PartitionLoss;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

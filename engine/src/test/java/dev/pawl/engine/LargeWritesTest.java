@@ -2,9 +2,9 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.values.Limits;
 import dev.pawl.storage.WriteBatch;
 import java.lang.reflect.Field;
 import org.junit.jupiter.api.Test;

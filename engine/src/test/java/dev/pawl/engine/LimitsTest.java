@@ -3,10 +3,10 @@ package dev.pawl.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.DeadLetter;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.values.Limits;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

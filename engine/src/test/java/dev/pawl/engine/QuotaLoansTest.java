@@ -7,7 +7,7 @@ import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 import dev.pawl.protocol.PartitionRequest.QuotaKey;
 import dev.pawl.protocol.PartitionRequest.QuotaUse;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.protocol.StoredQuota;
+import dev.pawl.protocol.values.StoredQuota;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;

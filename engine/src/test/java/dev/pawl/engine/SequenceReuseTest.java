@@ -2,8 +2,8 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
+import dev.pawl.protocol.values.Limits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;

@@ -3,13 +3,13 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.frames.OrderTag;
+import dev.pawl.protocol.values.Limits;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

@@ -3,11 +3,11 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.Arrays;

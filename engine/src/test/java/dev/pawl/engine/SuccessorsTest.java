@@ -2,14 +2,14 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.ClientSession;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.SendResults;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.frames.SendResults;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -20,6 +20,7 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.TakeCut;
+import dev.pawl.protocol.frames.BackupItems;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -237,7 +238,7 @@ class VersionsTest {
     byte[] pageToken = new byte[0];
     do {
       BackupPage page = fixture.call(new ReadCut(7, pageToken));
-      items.addAll(BackupItem.decodeAll(page.items()));
+      items.addAll(BackupItems.decodeAll(page.items()));
       pageToken = page.nextPageToken();
     } while (pageToken.length > 0);
 

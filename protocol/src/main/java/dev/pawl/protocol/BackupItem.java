@@ -1,7 +1,8 @@
 package dev.pawl.protocol;
 
+import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -10,27 +11,6 @@ import java.util.List;
  */
 public sealed interface BackupItem {
   int streamId();
-
-  /** Encodes each item after its length, a little-endian integer of 4 bytes. */
-  static byte[] encodeAll(List<BackupItem> items) {
-    WireWriter writer = new WireWriter();
-    for (BackupItem item : items) {
-      byte[] encoded = RecordCodec.encode(BackupItem.class, item);
-      writer.writeInt(encoded.length).writeRaw(encoded, 0, encoded.length);
-    }
-    return writer.toByteArray();
-  }
-
-  /** The inverse of {@link #encodeAll}. */
-  static List<BackupItem> decodeAll(byte[] encoded) {
-    List<BackupItem> items = new ArrayList<>();
-    for (int offset = 0; offset < encoded.length; ) {
-      int start = offset + Integer.BYTES;
-      offset = start + Bytes.getInt(encoded, offset);
-      items.add(RecordCodec.decode(BackupItem.class, Arrays.copyOfRange(encoded, start, offset)));
-    }
-    return items;
-  }
 
   /**
    * The last applied message of a named source.

@@ -8,9 +8,12 @@ import static dev.pawl.protocol.Principal.Role.CONSUME;
 import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
-import dev.pawl.protocol.ConnectorBinding.SinkName;
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.frames.TokenSecrets;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ConnectorBinding;
+import dev.pawl.protocol.values.ConnectorBinding.SinkName;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

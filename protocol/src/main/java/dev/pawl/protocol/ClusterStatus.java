@@ -47,7 +47,7 @@ public record ClusterStatus(
 
   /** Returns 0 if the catalog has no leader. */
   public int getCatalogLeaderId() {
-    return leaderIdsByGroup.get(Frames.CATALOG_GROUP);
+    return leaderIdsByGroup.get(Routing.CATALOG_GROUP);
   }
 
   public boolean hasEveryPartitionLeader() {

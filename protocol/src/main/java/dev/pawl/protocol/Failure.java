@@ -23,4 +23,10 @@ public record Failure(ErrorCode code, String message, int leaderId, boolean isFi
   public PawlException toException() {
     return new PawlException(code, message);
   }
+
+  /** Returns the refusal of a change whose first result the group may have forgotten. */
+  public static Failure ofExpiredChange() {
+    return of(
+        ErrorCode.CHANGE_EXPIRED, "the change began before the oldest result that is remembered");
+  }
 }

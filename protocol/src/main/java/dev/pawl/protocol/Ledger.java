@@ -2,6 +2,10 @@ package dev.pawl.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ConnectorBinding;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.Sha256;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package dev.pawl.protocol;
 
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.CodeId;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,10 @@ import static dev.pawl.protocol.Principal.Role.ADMIN;
 import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
+import dev.pawl.protocol.time.DurationBuckets;
+import dev.pawl.protocol.values.CodeId;
+import dev.pawl.protocol.values.Incarnation;
+import dev.pawl.protocol.values.Stage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package dev.pawl.protocol;
 
 import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.values.ChangeId;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;

@@ -9,6 +9,15 @@ import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.frames.Etag;
+import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.protocol.values.StoredQuota;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -880,7 +889,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record ReadCut(long backupId, byte[] pageToken) implements PartitionRequest<BackupPage> {}
 
-  /** See {@link BackupItem#encodeAll}. {@code nextPageToken} is empty after the last page. */
+  /** See {@code BackupItems.encodeAll}. {@code nextPageToken} is empty after the last page. */
   record BackupPage(byte[] items, byte[] nextPageToken) {}
 
   /** Has the {@link CutHolder} keep the cut for another minute, or release it. */

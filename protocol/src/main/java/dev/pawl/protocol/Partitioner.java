@@ -1,5 +1,6 @@
 package dev.pawl.protocol;
 
+import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.pawl.protocol;
 
+import dev.pawl.protocol.values.StoredQuota;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -92,5 +93,14 @@ public record Quotas(
     changed.forEach(limit -> values[limit.kind().ordinal()] = limit.value());
     return new Quotas(
         values[0], values[1], values[2], values[3], values[4], values[5], values[6], values[7]);
+  }
+
+  public long getLimit(StoredQuota quota) {
+    return switch (quota) {
+      case INSTANCES -> instanceCount;
+      case STATE_BYTES -> stateBytes;
+      case TIMERS -> timerCount;
+      case BACKLOG_BYTES, DEAD_LETTER_BYTES -> backlogBytes;
+    };
   }
 }

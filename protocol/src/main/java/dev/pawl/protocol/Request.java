@@ -3,6 +3,7 @@ package dev.pawl.protocol;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.values.ChangeId;
 import java.util.Arrays;
 
 /**

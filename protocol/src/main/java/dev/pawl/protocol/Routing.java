@@ -13,6 +13,9 @@ public record Routing(
     Partitioner partitioner,
     List<NodeAddress> nodes,
     List<List<Integer>> replicaIdsByGroup) {
+  /** The group id of a {@link CatalogRequest}. */
+  public static final int CATALOG_GROUP = 0;
+
   /** A node's {@code host:port}. */
   public record NodeAddress(int nodeId, String address) {}
 }

@@ -1,5 +1,6 @@
 package dev.pawl.protocol;
 
+import dev.pawl.protocol.values.SequenceGap;
 import java.util.List;
 
 /**

@@ -1,5 +1,9 @@
 package dev.pawl.protocol;
 
+import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.Sha256;
+
 /**
  * The identifiers and epochs of sources.
  *

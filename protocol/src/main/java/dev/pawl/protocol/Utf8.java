@@ -2,16 +2,11 @@ package dev.pawl.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-
 /**
- * Converts text without loss. {@link String}'s own conversions substitute a character for whatever
+ * Encodes text without loss. {@link String}'s own conversions substitute a character for whatever
  * is malformed, which would merge distinct keys and names.
  */
 public final class Utf8 {
-  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-
   private Utf8() {}
 
   /** Encodes {@code text}, after {@link #requireWellFormed}. */
@@ -37,19 +32,5 @@ public final class Utf8 {
       index += Character.charCount(codePoint);
     }
     return text;
-  }
-
-  /** Decodes a range of bytes, or throws {@link MalformedDataException}. */
-  public static String decode(byte[] array, int offset, int length) {
-    String text = new String(array, offset, length, UTF_8);
-    if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
-      return text;
-    }
-    ByteBuffer bytes = ByteBuffer.wrap(array, offset, length);
-    try {
-      return UTF_8.newDecoder().decode(bytes).toString();
-    } catch (CharacterCodingException e) {
-      throw new MalformedDataException("invalid UTF-8 at byte " + (bytes.position() - offset));
-    }
   }
 }

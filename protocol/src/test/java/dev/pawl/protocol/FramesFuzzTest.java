@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.frames.SendResults;
+import dev.pawl.protocol.frames.SendResults.Outcome;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

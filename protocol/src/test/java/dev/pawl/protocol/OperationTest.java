@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.wire.MalformedDataException;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 

@@ -7,6 +7,10 @@ import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,7 @@ package dev.pawl.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.BackupItem.SavedMark;
+import dev.pawl.protocol.values.SequenceGap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

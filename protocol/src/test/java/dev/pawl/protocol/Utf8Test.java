@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.MalformedDataException;
 import org.junit.jupiter.api.Test;
 
 class Utf8Test {

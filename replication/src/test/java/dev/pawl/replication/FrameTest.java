@@ -3,7 +3,7 @@ package dev.pawl.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.host.StallStatus;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.LogPosition;

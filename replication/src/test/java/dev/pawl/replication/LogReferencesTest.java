@@ -3,7 +3,7 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.log.StoreCut;
+import dev.pawl.replication.log.SnapshotMetadata;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.storage.WriteBatch;
@@ -69,7 +69,7 @@ class LogReferencesTest {
     follower.kill();
     WriteBatch batch = new WriteBatch();
     LogPosition position = new LogPosition(status.term(), status.lastIndex() + 1);
-    new StoreCut(
+    new SnapshotMetadata(
             position, status.term(), status.membership(), HistoryEpochs.INITIAL, status.lastIndex())
         .writeTo(batch);
     follower

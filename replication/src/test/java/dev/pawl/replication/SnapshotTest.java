@@ -3,7 +3,7 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.log.StoreCut;
+import dev.pawl.replication.log.SnapshotMetadata;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.SnapshotChunk;
@@ -139,11 +139,12 @@ class SnapshotTest {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     TestNode node = cluster.getNode(3);
     node.kill();
-    StoreCut cut = readStoredCut(cluster.getNode(1), cluster);
+    SnapshotMetadata cut = readStoredCut(cluster.getNode(1), cluster);
     Storage storage = node.disk.createLoopStorage(Runnable::run);
     WriteBatch batch = new WriteBatch();
     LogPosition position = new LogPosition(cut.position().term(), cut.position().index() + 10);
-    new StoreCut(position, 7, cut.membership(), cut.epochs(), position.index()).writeTo(batch);
+    new SnapshotMetadata(position, 7, cut.membership(), cut.epochs(), position.index())
+        .writeTo(batch);
     storage.openStore(GROUP).write(batch, () -> {}, () -> {});
     cluster.runFor(10_000);
 
@@ -202,12 +203,14 @@ class SnapshotTest {
   }
 
   /** Waits for the flush interval, and returns the cut that would survive a power loss. */
-  private static StoreCut readStoredCut(TestNode node, TestCluster cluster) {
+  private static SnapshotMetadata readStoredCut(TestNode node, TestCluster cluster) {
     cluster.runFor(10_000);
     SimulatedDisk copy = new SimulatedDisk(cluster.random, cluster.events);
     copy.restore(node.disk.copy());
-    List<StoreCut> cuts = new ArrayList<>();
-    copy.createLoopStorage(Runnable::run).openStore(GROUP).read(StoreCut::readFrom, cuts::add);
+    List<SnapshotMetadata> cuts = new ArrayList<>();
+    copy.createLoopStorage(Runnable::run)
+        .openStore(GROUP)
+        .read(SnapshotMetadata::readFrom, cuts::add);
     cluster.waitUntil("the store is read", () -> !cuts.isEmpty());
     return cuts.getFirst();
   }

@@ -1,6 +1,6 @@
 package dev.pawl.replication;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.quorum.SettledMembership;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.ControlConfig;
 import dev.pawl.engine.Engine;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.frames.Frames;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.core.Node;
 import dev.pawl.server.transport.Transport;
-import dev.pawl.storage.NodeStorage;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystem;

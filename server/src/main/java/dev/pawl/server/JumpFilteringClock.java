@@ -1,6 +1,6 @@
 package dev.pawl.server;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

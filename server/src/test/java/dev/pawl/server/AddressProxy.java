@@ -2,7 +2,7 @@ package dev.pawl.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;

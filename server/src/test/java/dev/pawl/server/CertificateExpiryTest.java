@@ -2,7 +2,7 @@ package dev.pawl.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.ClusterDirectory;

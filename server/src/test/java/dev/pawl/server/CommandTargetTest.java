@@ -13,10 +13,7 @@ import dev.pawl.client.Cursor;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.protocol.CatalogRequest;
-import dev.pawl.protocol.ConnectorBinding.SinkName;
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Operation;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
@@ -24,7 +21,10 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.values.ConnectorBinding.SinkName;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import dev.pawl.server.RequestProxy.Action;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
@@ -270,7 +270,7 @@ class CommandTargetTest {
                           new SinkName(streamId, SUBSCRIPTION, "sink", 0)));
               return client ->
                   requests.forEach(
-                      request -> PawlClient.await(client.call(Frames.CATALOG_GROUP, request)));
+                      request -> PawlClient.await(client.call(Routing.CATALOG_GROUP, request)));
             }),
         new Scenario(
             "claim idempotency key",

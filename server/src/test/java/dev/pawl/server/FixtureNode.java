@@ -2,7 +2,7 @@ package dev.pawl.server;
 
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.local.Ports;
 import java.io.IOException;

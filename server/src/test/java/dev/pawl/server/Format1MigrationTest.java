@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.ForeignDataException;

@@ -3,16 +3,16 @@ package dev.pawl.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.Format1Check;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
-import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.SnapshotStore;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

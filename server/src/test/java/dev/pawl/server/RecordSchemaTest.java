@@ -34,8 +34,8 @@ class RecordSchemaTest {
     describe(Failure.class);
     describe(Class.forName("dev.pawl.control.catalog.CatalogFormat$Entry"));
     describe(Class.forName("dev.pawl.control.node.IdentityStore$Stored"));
-    describe(Class.forName("dev.pawl.control.node.OverrideStore$Stored"));
-    describe(Class.forName("dev.pawl.control.node.DiskMarks$Stored"));
+    describe(Class.forName("dev.pawl.control.recovery.OverrideStore$Stored"));
+    describe(Class.forName("dev.pawl.control.recovery.DiskRollbackDetector$Stored"));
     Files.write(Path.of("target", FILE_NAME), linesByName.values());
 
     assertThat(linesByName.values())

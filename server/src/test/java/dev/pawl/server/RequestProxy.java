@@ -2,11 +2,11 @@ package dev.pawl.server;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.WireWriter;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

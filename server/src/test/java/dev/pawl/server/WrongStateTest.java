@@ -3,8 +3,8 @@ package dev.pawl.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

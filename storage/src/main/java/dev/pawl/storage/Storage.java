@@ -1,6 +1,6 @@
 package dev.pawl.storage;
 
-import dev.pawl.protocol.MonotonicTime;
+import dev.pawl.protocol.time.MonotonicTime;
 import java.util.Set;
 import java.util.function.IntConsumer;
 
@@ -94,7 +94,7 @@ public interface Storage {
 
   /**
    * Returns a random id that a restart keeps only if the {@linkplain
-   * dev.pawl.storage.wal.RestartMarker marker} proves that no confirmed log write is lost.
+   * dev.pawl.storage.wal.segments.RestartMarker marker} proves that no confirmed log write is lost.
    */
   long getContinuityId();
 

@@ -66,7 +66,7 @@ public record StorageConfig(
   }
 
   /** Replaces each {@link #AUTOMATIC} with its value for a volume of {@code volumeBytes}. */
-  StorageConfig resolveSizes(long volumeBytes) {
+  public StorageConfig resolveSizes(long volumeBytes) {
     return new StorageConfig(
         historyAge,
         historyBytes == AUTOMATIC ? volumeBytes / 4 : historyBytes,

@@ -10,7 +10,7 @@ import java.util.List;
  * @param storeWrittenBytes the output of batches, merges and snapshot installs
  * @param scrubbedBytes what the scrubber has read
  * @param damagedFileCount the damaged files that recovery, reads and the scrubber have found
- * @param fsyncCountsByDuration in {@link dev.pawl.protocol.DurationBuckets}
+ * @param fsyncCountsByDuration in {@link dev.pawl.protocol.time.DurationBuckets}
  */
 public record StorageMetrics(
     long fsyncCount,

@@ -1,6 +1,5 @@
 package dev.pawl.storage;
 
-import dev.pawl.storage.state.BatchBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -6,6 +6,7 @@ import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.Platform;
 import dev.pawl.storage.local.LocalFileSystem;
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,9 +24,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A {@link NodeStorage} on real files, with a mock volume size and an injectable fsync. */
-final class DiskNode extends TestNode {
+public final class DiskNode extends TestNode {
   static final long VOLUME_BYTES = 1L << 30;
-  static final StorageConfig SMALL_CONFIG = StorageConfig.DEFAULT.withLogBytes(1 << 20);
+  public static final StorageConfig SMALL_CONFIG = StorageConfig.DEFAULT.withLogBytes(1 << 20);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -47,7 +48,7 @@ final class DiskNode extends TestNode {
   private NodeStorage nodeStorage;
   private Storage storage;
 
-  DiskNode(Path directory, StorageConfig config) {
+  public DiskNode(Path directory, StorageConfig config) {
     this.directory = directory;
     this.config = config;
     open();

@@ -4,7 +4,7 @@ import static dev.pawl.storage.TestNode.createBatch;
 import static dev.pawl.storage.TestNode.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.MonotonicTime;
+import dev.pawl.protocol.time.MonotonicTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

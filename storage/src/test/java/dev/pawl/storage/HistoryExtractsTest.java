@@ -2,8 +2,8 @@ package dev.pawl.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;

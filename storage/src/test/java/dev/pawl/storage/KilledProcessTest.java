@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.node.NodeStorage;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,8 +2,9 @@ package dev.pawl.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;

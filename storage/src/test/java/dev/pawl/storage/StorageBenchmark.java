@@ -1,6 +1,7 @@
 package dev.pawl.storage;
 
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

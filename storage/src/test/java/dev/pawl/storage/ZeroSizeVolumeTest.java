@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.local.LocalFileSystem;
 import dev.pawl.storage.local.LocalPlatform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

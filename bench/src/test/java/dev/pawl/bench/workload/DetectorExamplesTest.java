@@ -14,8 +14,8 @@ import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

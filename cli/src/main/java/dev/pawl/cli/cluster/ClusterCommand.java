@@ -3,11 +3,11 @@ package dev.pawl.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOperator;
 import dev.pawl.server.local.ClusterOptions;

@@ -2,7 +2,7 @@ package dev.pawl.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.cli.Progress;
+import dev.pawl.cli.terminal.Progress;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
@@ -12,9 +12,9 @@ import dev.pawl.protocol.CatalogRequest.Nodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.NodeMain;
 import dev.pawl.server.config.Address;
@@ -248,7 +248,7 @@ public final class NodeCommand {
     AtomicReference<String> progress = new AtomicReference<>("Waiting for the catalog...");
     try (PawlClient client = options.cluster.connect();
         Progress _ = Progress.start(getCommandLine().getErr(), progress::get)) {
-      PawlClient.await(client.call(Frames.CATALOG_GROUP, change));
+      PawlClient.await(client.call(Routing.CATALOG_GROUP, change));
       Polling.Condition isDone =
           () -> {
             Nodes placement = readPlacement(client);
@@ -274,7 +274,7 @@ public final class NodeCommand {
 
   private static Nodes readPlacement(PawlClient client) {
     try {
-      return PawlClient.await(client.call(Frames.CATALOG_GROUP, new ListNodes()));
+      return PawlClient.await(client.call(Routing.CATALOG_GROUP, new ListNodes()));
     } catch (PawlException e) {
       throw createUnfinished("the catalog does not answer: " + e.getMessage() + ".");
     }

@@ -1,6 +1,6 @@
 package dev.pawl.cli.cluster;
 
-import dev.pawl.cli.Printer;
+import dev.pawl.cli.terminal.Printer;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ClusterStatus.DiskAge;

@@ -1,7 +1,7 @@
 package dev.pawl.cli.demo;
 
-import dev.pawl.cli.TerminalText;
 import dev.pawl.cli.demo.SimulatedFleet.Report;
+import dev.pawl.cli.terminal.TerminalText;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.OutputConsumer;

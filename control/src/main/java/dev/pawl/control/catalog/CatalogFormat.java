@@ -1,9 +1,9 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.protocol.FormatVersions;
-import dev.pawl.protocol.RecordCodec;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.node.FormatVersions;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;

@@ -1,19 +1,19 @@
 package dev.pawl.control.catalog;
 
-import static dev.pawl.protocol.ConnectorBinding.hashName;
+import static dev.pawl.protocol.values.ConnectorBinding.hashName;
 
 import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.ConnectorBinding;
-import dev.pawl.protocol.ConnectorBinding.Namesake;
-import dev.pawl.protocol.ConnectorBinding.SinkName;
-import dev.pawl.protocol.ConnectorBinding.SourceStart;
-import dev.pawl.protocol.ConnectorBinding.UsedName;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.ConnectorBinding;
+import dev.pawl.protocol.values.ConnectorBinding.Namesake;
+import dev.pawl.protocol.values.ConnectorBinding.SinkName;
+import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
+import dev.pawl.protocol.values.ConnectorBinding.UsedName;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

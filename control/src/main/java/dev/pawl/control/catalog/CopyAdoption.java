@@ -3,8 +3,8 @@ package dev.pawl.control.catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.CountersRow;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -65,8 +65,7 @@ public final class CopyAdoption {
   static void expireEarlierChanges(Transaction transaction) {
     long version = transaction.getVersion();
     transaction.put(
-        new ChangeRow(
-            version, version, Bytes.EMPTY, ChangeId.createExpiredFailure(), 0, version, 0));
+        new ChangeRow(version, version, Bytes.EMPTY, Failure.ofExpiredChange(), 0, version, 0));
   }
 
   private static List<BinaryRow> listMissingBinaries(Catalog catalog, Catalog copy) {

@@ -6,7 +6,7 @@ import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.List;
 
 /**

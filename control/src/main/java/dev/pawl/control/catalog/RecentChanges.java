@@ -1,8 +1,8 @@
 package dev.pawl.control.catalog;
 
 import dev.pawl.control.catalog.Row.ChangeRow;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.values.ChangeId;
 import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

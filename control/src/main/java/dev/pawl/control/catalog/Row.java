@@ -1,21 +1,21 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.Token;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.ConnectorBinding;
-import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeSpec;
-import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.ConnectorBinding;
+import dev.pawl.protocol.values.Incarnation;
+import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.replication.quorum.CatalogVote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

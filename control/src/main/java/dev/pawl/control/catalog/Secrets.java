@@ -1,6 +1,6 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.wire.Sha256;
 import java.nio.charset.StandardCharsets;
 
 /** Hashes the secrets of tokens. They are random, so an unsalted hash is enough. */

@@ -1,10 +1,10 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.values.CodeId;
 import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -20,8 +20,8 @@ import dev.pawl.control.placement.VoterPlanner;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.quorum.Membership;
 import java.util.Comparator;
@@ -122,7 +122,7 @@ public final class Controller {
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     transaction.put(
         new Assignment(
-            Frames.CATALOG_GROUP,
+            Routing.CATALOG_GROUP,
             version,
             genesis.voterIds(),
             genesis.voterIds(),
@@ -253,7 +253,7 @@ public final class Controller {
   private List<Integer> findRetainedIds(Catalog catalog, Assignment assignment) {
     if (assignment.isFinished()
         || assignment.isNew()
-        || assignment.groupId() == Frames.CATALOG_GROUP
+        || assignment.groupId() == Routing.CATALOG_GROUP
         || !catalog.isEnabled(ClusterFeature.RETAINED_REPLICAS)) {
       return List.of();
     }
@@ -275,7 +275,7 @@ public final class Controller {
 
   /** A node of release 0.2.0 retains no replica, so there the whole move waits for the copy. */
   private boolean isAnyNewVoterCopying(Assignment assignment) {
-    return assignment.groupId() != Frames.CATALOG_GROUP
+    return assignment.groupId() != Routing.CATALOG_GROUP
         && !assignment.isNew()
         && subtract(assignment.target(), assignment.settled()).stream()
             .anyMatch(id -> !monitor.hasCompleteHistory(id, assignment) && !monitor.isDead(id));
@@ -286,7 +286,7 @@ public final class Controller {
    * Until then, the group cannot demote one that is down.
    */
   private boolean isReached(Assignment assignment) {
-    if (assignment.groupId() == Frames.CATALOG_GROUP) {
+    if (assignment.groupId() == Routing.CATALOG_GROUP) {
       return assignment.isReachedBy(catalogStatus.get());
     }
     Predicate<Integer> hasArrived = nodeId -> monitor.hasArrived(nodeId, assignment);
@@ -313,7 +313,7 @@ public final class Controller {
     Membership membership = catalogStatus.get().membership();
     for (Assignment assignment : catalog.getAssignments()) {
       Predicate<Integer> isLost =
-          assignment.groupId() == Frames.CATALOG_GROUP
+          assignment.groupId() == Routing.CATALOG_GROUP
               ? id -> !membership.isVoter(id) && !membership.demoted().contains(id)
               : _ -> monitor.hasReducedLeader(assignment);
       assignment.settled().stream()
@@ -353,7 +353,7 @@ public final class Controller {
   }
 
   private void moveCatalogVoters(Transaction transaction) {
-    Assignment assignment = transaction.getCatalog().getAssignment(Frames.CATALOG_GROUP);
+    Assignment assignment = transaction.getCatalog().getAssignment(Routing.CATALOG_GROUP);
     List<Integer> voterIds = VoterPlanner.planVoters(candidates, assignment.target());
     if (!assignment.hasTargetNodes(voterIds)) {
       LOG.info("Changing the catalog's voters from {} to {}", assignment.target(), voterIds);

@@ -5,8 +5,8 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.Row.TakeoverRow;
 import dev.pawl.control.catalog.Transaction;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.quorum.Arbiter;
 import dev.pawl.replication.quorum.TakeoverRequest;
 import java.util.List;
@@ -30,7 +30,7 @@ public final class TakeoverVotes {
     if (!catalog.isEnabled(ClusterFeature.PROVEN_RESTARTS)) {
       return List.of();
     }
-    List<Integer> voterIds = catalog.getAssignment(Frames.CATALOG_GROUP).settled();
+    List<Integer> voterIds = catalog.getAssignment(Routing.CATALOG_GROUP).settled();
     return voterIds.size() < MIN_LASTING_VOTER_COUNT ? voterIds : List.of();
   }
 

@@ -12,8 +12,8 @@ import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -96,7 +96,7 @@ public final class CatalogCopy {
   }
 
   /** Returns whether the copy has what this node's store holds. */
-  boolean isLoaded() {
+  public boolean isLoaded() {
     return isLoaded;
   }
 
@@ -238,7 +238,7 @@ public final class CatalogCopy {
       return;
     }
     Route route = leaderLink.isSilent() ? routes.getLast() : routes.getFirst();
-    peers.call(route, Frames.CATALOG_GROUP, request, SYNC_TIMEOUT_MILLIS, onReply, onFailure);
+    peers.call(route, Routing.CATALOG_GROUP, request, SYNC_TIMEOUT_MILLIS, onReply, onFailure);
   }
 
   /** One answer of the leader is enough, however long the copy then takes to reach its version. */
@@ -268,7 +268,7 @@ public final class CatalogCopy {
       if (sync.unansweredRoutes.add(route)) {
         peers.call(
             route,
-            Frames.CATALOG_GROUP,
+            Routing.CATALOG_GROUP,
             new GetCatalogVersion(),
             SYNC_TIMEOUT_MILLIS,
             reply -> onLeaderVersion(sync, reply.version()),

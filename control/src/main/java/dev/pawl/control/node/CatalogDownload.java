@@ -5,11 +5,11 @@ import dev.pawl.control.catalog.CatalogPages;
 import dev.pawl.control.catalog.Mutation;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.rpc.PeerMessenger;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.CatalogPage;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
+import dev.pawl.protocol.frames.Frames;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,10 +19,11 @@ import java.util.function.Consumer;
  *
  * @param onEnded runs after a success or a failure
  */
-record CatalogDownload(CatalogCopy catalogCopy, PeerMessenger peers, int peerId, Runnable onEnded) {
+public record CatalogDownload(
+    CatalogCopy catalogCopy, PeerMessenger peers, int peerId, Runnable onEnded) {
   private static final long CALL_TIMEOUT_MILLIS = 1_500;
 
-  void start(long minVersion) {
+  public void start(long minVersion) {
     readPages(new ReadCatalog(minVersion, 0), Catalog.EMPTY);
   }
 

@@ -5,18 +5,17 @@ import dev.pawl.control.catalog.CatalogFormat1;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.rpc.ClusterIdentity;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.FormatVersions;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Routing.NodeAddress;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.node.FormatVersions;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.Format1Check;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.Storage;
@@ -84,7 +83,7 @@ public final class IdentityStore {
 
   /** A {@link Format1Check}: the catalog in the store must be of the cluster that the WAL names. */
   public static void checkCatalogCluster(Format1Check.StoredGroups groups) throws IOException {
-    byte[] row = groups.findRow(Frames.CATALOG_GROUP, "cluster".getBytes(StandardCharsets.UTF_8));
+    byte[] row = groups.findRow(Routing.CATALOG_GROUP, "cluster".getBytes(StandardCharsets.UTF_8));
     if (row == null) {
       return;
     }
@@ -110,14 +109,14 @@ public final class IdentityStore {
   }
 
   /** Returns the configured peers if the disk lists no other node. It may predate their joining. */
-  List<Integer> getUnlistedPeerIds() {
+  public List<Integer> getUnlistedPeerIds() {
     ClusterIdentity current = identity;
     return current == null || current.nodes().size() > 1
         ? List.of()
         : directory.getConfiguredPeerIds().stream().filter(id -> id != nodeId).sorted().toList();
   }
 
-  long getBootId() {
+  public long getBootId() {
     return bootId;
   }
 
@@ -136,11 +135,11 @@ public final class IdentityStore {
   }
 
   /** Returns the identity even while the node waits for its address to be registered. */
-  @Nullable ClusterIdentity findStoredIdentity() {
+  public @Nullable ClusterIdentity findStoredIdentity() {
     return storedIdentity;
   }
 
-  long getStoredClusterId() {
+  public long getStoredClusterId() {
     return storedIdentity == null ? NodeStatus.NO_CLUSTER : storedIdentity.clusterId();
   }
 
@@ -151,11 +150,11 @@ public final class IdentityStore {
         : storedIdentity.getAddress(nodeId, address);
   }
 
-  boolean hasOwnAddress(ClusterIdentity candidate) {
+  public boolean hasOwnAddress(ClusterIdentity candidate) {
     return candidate.getAddress(nodeId, address).equals(address);
   }
 
-  String describeAddressMismatch(String registeredAddress) {
+  public String describeAddressMismatch(String registeredAddress) {
     return ("node %d is configured with the address %s, but its cluster has %s for it, so it does"
             + " not join; if the node has moved, run 'pawl node set-address %1$d %2$s'")
         .formatted(nodeId, address, registeredAddress);
@@ -180,12 +179,12 @@ public final class IdentityStore {
   }
 
   /** Returns whether this node has learned of its own removal from the cluster. */
-  boolean isRemoved() {
+  public boolean isRemoved() {
     return storedIdentity != null && !storedIdentity.hasNode(nodeId);
   }
 
   /** Throws {@link ErrorCode#NOT_FOUND} if this node has learned of its own removal. */
-  void requireNotRemoved() {
+  public void requireNotRemoved() {
     if (isRemoved()) {
       throw new PawlException(
           ErrorCode.NOT_FOUND, "node " + nodeId + " was removed, so it accepts no addresses");
@@ -269,7 +268,7 @@ public final class IdentityStore {
     }
   }
 
-  void save(ClusterIdentity next, Runnable onDurable) {
+  public void save(ClusterIdentity next, Runnable onDurable) {
     isJoining |= storedIdentity == null;
     storedIdentity = next;
     identity = next;
@@ -285,7 +284,7 @@ public final class IdentityStore {
         });
   }
 
-  void publishAddresses() {
+  public void publishAddresses() {
     getIdentity().nodes().forEach(node -> setAddress(node.id(), node.address()));
   }
 

@@ -7,8 +7,8 @@ import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.PartitionLoss;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.OperatorOverride;
@@ -141,11 +141,11 @@ public final class Reconciler {
   }
 
   /** Returns whether every stored replica is open, and its lost-data flag is durable. */
-  boolean applyDiskEvidence(DiskEvidence evidence) {
+  public boolean applyDiskEvidence(DiskEvidence evidence) {
     return host.applyDiskEvidence(evidence) && hasOpenedRecovered;
   }
 
-  void applyOverride(OperatorOverride override) {
+  public void applyOverride(OperatorOverride override) {
     host.applyOverride(override);
   }
 

@@ -1,12 +1,12 @@
 package dev.pawl.control.node;
 
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.node.Definitions;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

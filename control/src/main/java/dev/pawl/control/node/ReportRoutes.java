@@ -5,8 +5,8 @@ import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.RelayedPoll;
 import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus.Follower;
 import dev.pawl.replication.host.ReplicaHost;
@@ -62,10 +62,10 @@ public final class ReportRoutes {
 
   private void requestReports() {
     if (!catalogCopy.getCatalog().isEnabled(ClusterFeature.RELAYED_REPORTS)
-        || !catalogHost.hasGroup(Frames.CATALOG_GROUP)) {
+        || !catalogHost.hasGroup(Routing.CATALOG_GROUP)) {
       return;
     }
-    List<Follower> followers = catalogHost.getStatus(Frames.CATALOG_GROUP).followers();
+    List<Follower> followers = catalogHost.getStatus(Routing.CATALOG_GROUP).followers();
     List<Follower> relays =
         followers.stream()
             .filter(Follower::isResponsive)

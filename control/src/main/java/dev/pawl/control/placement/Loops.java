@@ -1,6 +1,6 @@
 package dev.pawl.control.placement;
 
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Routing;
 
 /** Maps groups to event loops, in the same way on every node. */
 public final class Loops {
@@ -10,7 +10,7 @@ public final class Loops {
   private Loops() {}
 
   public static int getLoopIndex(int groupId, int loopCount) {
-    return groupId <= Frames.CATALOG_GROUP
+    return groupId <= Routing.CATALOG_GROUP
         ? CONTROL_LOOP_INDEX
         : 1 + (groupId - 1) % (loopCount - 1);
   }

@@ -2,19 +2,19 @@ package dev.pawl.control.rpc;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.transport.PeerTransport;
 import java.util.Arrays;

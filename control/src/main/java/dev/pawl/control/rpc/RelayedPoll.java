@@ -1,7 +1,7 @@
 package dev.pawl.control.rpc;
 
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.frames.Frames;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

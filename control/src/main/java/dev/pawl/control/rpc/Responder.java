@@ -1,11 +1,11 @@
 package dev.pawl.control.rpc;
 
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.WireWriter;
 
 /** The address of one call's answer. */
 public record Responder(ClientSession session, long requestId, int groupId) {
@@ -31,7 +31,7 @@ public record Responder(ClientSession session, long requestId, int groupId) {
     session.send(Frames.encodeReply(requestId, groupId, result));
   }
 
-  /** Replies with a result that {@link dev.pawl.protocol.RecordCodec} has encoded. */
+  /** Replies with a result that {@link dev.pawl.protocol.frames.RecordCodec} has encoded. */
   public void replyEncoded(byte[] result) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.REPLY, requestId, groupId);
     session.send(frame.writeRaw(result, 0, result.length).toByteArray());

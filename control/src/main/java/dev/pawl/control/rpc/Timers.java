@@ -1,6 +1,6 @@
 package dev.pawl.control.rpc;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;

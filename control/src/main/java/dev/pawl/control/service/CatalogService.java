@@ -7,13 +7,19 @@ import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.revisions.NodeBarrier;
+import dev.pawl.control.revisions.PartitionPoller;
+import dev.pawl.control.revisions.RevisionBarrier;
+import dev.pawl.control.revisions.RevisionPropagator;
+import dev.pawl.control.revisions.RevisionRounds;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.ChangeExecutor.Attempt;
-import dev.pawl.control.service.ModuleValidator.Source;
-import dev.pawl.control.service.ModuleValidator.ValidModule;
+import dev.pawl.control.validation.ModuleValidator;
+import dev.pawl.control.validation.ModuleValidator.Source;
+import dev.pawl.control.validation.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
@@ -62,12 +68,8 @@ import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
-import dev.pawl.protocol.ChangeId;
-import dev.pawl.protocol.Clock;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.NodeSpec;
@@ -75,6 +77,10 @@ import dev.pawl.protocol.Operation;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -104,7 +110,7 @@ public final class CatalogService {
   private final ModulePreloader preloader;
   private final NodeProbe nodeProbe;
   private final RevisionRounds rounds;
-  private final Enforcer enforcer;
+  private final RevisionPropagator revisionPropagator;
   private final ChangeExecutor changes;
   private final CheckedRemovals removals;
   private final CheckedDeploys deploys;
@@ -131,8 +137,9 @@ public final class CatalogService {
     PartitionPoller poller = new PartitionPoller(writer, timers, peers);
     RevisionBarrier barrier = new RevisionBarrier(poller);
     rounds = new RevisionRounds(writer, barrier);
-    enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
-    changes = new ChangeExecutor(writer, enforcer);
+    revisionPropagator =
+        new RevisionPropagator(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
+    changes = new ChangeExecutor(writer, revisionPropagator);
     removals = new CheckedRemovals(writer, poller, rounds, changes);
     deploys = new CheckedDeploys(writer, poller, rounds, changes);
     limiter = new ChangeLimiter(clock);
@@ -173,7 +180,7 @@ public final class CatalogService {
   public void close() {
     rounds.close();
     removals.close();
-    enforcer.close();
+    revisionPropagator.close();
   }
 
   /** Such a request needs no change id, and costs nothing unless it writes. */
@@ -331,7 +338,7 @@ public final class CatalogService {
         counters.lastStreamId(),
         counters.lastObjectId(),
         stream.isPresent(),
-        stream.map(found -> Namesakes.findModule(found, begin.module())).isPresent());
+        stream.map(found -> StaleTargetCheck.findModule(found, begin.module())).isPresent());
   }
 
   private void restoreObjects(
@@ -511,7 +518,7 @@ public final class CatalogService {
     return transaction -> {
       Catalog before = transaction.getCatalog();
       Record result = command.apply(transaction);
-      Namesakes.requireOriginals(before, attempt.request(), attempt.changeId(), result);
+      StaleTargetCheck.requireOriginals(before, attempt.request(), attempt.changeId(), result);
       return result;
     };
   }

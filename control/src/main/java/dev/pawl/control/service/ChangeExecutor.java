@@ -6,20 +6,21 @@ import dev.pawl.control.catalog.RecentChanges;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.revisions.RevisionPropagator;
 import dev.pawl.control.rpc.Responder;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.function.Function;
 
 /**
@@ -31,11 +32,11 @@ final class ChangeExecutor {
   record Attempt(Responder responder, CatalogRequest<?> request, ChangeId changeId) {}
 
   private final CatalogWriter writer;
-  private final Enforcer enforcer;
+  private final RevisionPropagator revisionPropagator;
 
-  ChangeExecutor(CatalogWriter writer, Enforcer enforcer) {
+  ChangeExecutor(CatalogWriter writer, RevisionPropagator revisionPropagator) {
     this.writer = writer;
-    this.enforcer = enforcer;
+    this.revisionPropagator = revisionPropagator;
   }
 
   /** Answers {@code attempt} and returns true, unless its change can still be decided here. */
@@ -50,7 +51,7 @@ final class ChangeExecutor {
     if (decided != null) {
       answer(responder, decided);
     } else if (recent.mayHaveForgotten(attempt.changeId()) || isOfSibling(attempt.changeId())) {
-      responder.fail(ChangeId.createExpiredFailure());
+      responder.fail(Failure.ofExpiredChange());
     } else {
       return false;
     }
@@ -88,7 +89,7 @@ final class ChangeExecutor {
       // Otherwise one tenant could fill the log and displace everyone's results.
       writer.answerAfterConfirmation(
           responder,
-          () -> enforcer.await(awaitedVersion, responder, () -> responder.fail(failure)));
+          () -> revisionPropagator.await(awaitedVersion, responder, () -> responder.fail(failure)));
       return;
     }
     ChangeRow row =
@@ -147,7 +148,8 @@ final class ChangeExecutor {
       return 0;
     }
     StreamDefinition stream = writer.getCatalog().findStream(target.tenant(), target.stream());
-    ModuleDefinition before = stream == null ? null : Namesakes.findModule(stream, target.module());
+    ModuleDefinition before =
+        stream == null ? null : StaleTargetCheck.findModule(stream, target.module());
     return before != null
             && before.getCurrentVersion().number()
                 != deployment.module().getCurrentVersion().number()
@@ -168,7 +170,7 @@ final class ChangeExecutor {
     Runnable send =
         failure == null ? () -> responder.replyEncoded(row.reply()) : () -> responder.fail(failure);
     writer.answerAfterCommit(
-        responder, () -> enforcer.await(row.awaitedVersion(), responder, send));
+        responder, () -> revisionPropagator.await(row.awaitedVersion(), responder, send));
   }
 
   /** Returns the version that must be in force before {@code request} is answered, or 0. */

@@ -1,11 +1,11 @@
 package dev.pawl.control.service;
 
 import dev.pawl.protocol.CatalogRequest;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.RateLimit;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.time.RateLimit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

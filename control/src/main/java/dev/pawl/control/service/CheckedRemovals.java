@@ -6,17 +6,20 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.revisions.PartitionPoller;
+import dev.pawl.control.revisions.RevisionBarrier;
+import dev.pawl.control.revisions.RevisionRounds;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.service.ChangeExecutor.Attempt;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.FindUndelivered;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,7 +71,7 @@ final class CheckedRemovals {
       return;
     }
     int subscriptionId =
-        requireNonNull(Namesakes.findSubscription(catalog, streamId, request.name())).id();
+        requireNonNull(StaleTargetCheck.findSubscription(catalog, streamId, request.name())).id();
     pendingDeletions.add(attempt.responder());
     pollPartitions(
         attempt,

@@ -8,12 +8,12 @@ import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.placement.ReplicaPlanner;
 import dev.pawl.protocol.CatalogRequest.NodePlacement;
 import dev.pawl.protocol.CatalogRequest.Nodes;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -114,10 +114,10 @@ public final class NodeCommands {
 
   Nodes listNodes() {
     Catalog catalog = transaction.getCatalog();
-    List<Integer> voterIds = catalog.getAssignment(Frames.CATALOG_GROUP).getHostIds();
+    List<Integer> voterIds = catalog.getAssignment(Routing.CATALOG_GROUP).getHostIds();
     Map<Integer, Long> replicaCountsByNode =
         catalog.getAssignments().stream()
-            .filter(assignment -> assignment.groupId() != Frames.CATALOG_GROUP)
+            .filter(assignment -> assignment.groupId() != Routing.CATALOG_GROUP)
             .flatMap(assignment -> assignment.getHostIds().stream())
             .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
     return new Nodes(

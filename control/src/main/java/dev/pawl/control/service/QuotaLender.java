@@ -1,6 +1,8 @@
 package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.revisions.PartitionPoller;
+import dev.pawl.control.revisions.RevisionBarrier;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 import dev.pawl.protocol.PartitionRequest.QuotaKey;

@@ -2,13 +2,14 @@ package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Secrets;
+import dev.pawl.control.validation.ModuleValidator;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
-import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
-import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.values.CodeId;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package dev.pawl.control.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.wire.Bytes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

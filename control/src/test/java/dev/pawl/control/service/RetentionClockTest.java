@@ -2,7 +2,7 @@ package dev.pawl.control.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 

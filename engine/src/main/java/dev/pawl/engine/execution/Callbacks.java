@@ -14,7 +14,7 @@ import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.values.Limits;
 import dev.pawl.sandbox.api.Callback;
 import java.util.Arrays;
 import java.util.function.Consumer;

@@ -6,7 +6,7 @@ import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.state.instances.Instances;
-import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.values.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

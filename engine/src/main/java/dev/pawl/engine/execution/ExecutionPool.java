@@ -6,7 +6,7 @@ import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.memory.PermitQueue;
-import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.values.Limits;
 import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.ArrayList;

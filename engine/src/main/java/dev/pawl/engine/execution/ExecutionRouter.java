@@ -5,8 +5,8 @@ import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Router;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.StreamDirectory;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.Limits;
 import dev.pawl.sandbox.api.Trap;
 
 /** Routes the sends of one {@link Execution}. Mutable, for reuse. */

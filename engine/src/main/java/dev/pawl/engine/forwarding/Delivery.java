@@ -2,9 +2,9 @@ package dev.pawl.engine.forwarding;
 
 import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package dev.pawl.engine.forwarding;
 
 import dev.pawl.engine.state.Outboxes;
-import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.values.Limits;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**

@@ -1,7 +1,7 @@
 package dev.pawl.engine.forwarding;
 
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
 
 /**

@@ -1,6 +1,6 @@
 package dev.pawl.engine.forwarding;
 
-import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.node.Definitions;
 import java.util.function.IntToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;

@@ -1,7 +1,7 @@
 package dev.pawl.engine.forwarding;
 
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.frames.ClientSession;
 
 /** The node from which one of the {@link ForwardFrames} came. No client has such a session. */
 public record ForwardSession(int nodeId, ForwardTransport transport) implements ClientSession {

@@ -8,13 +8,13 @@ import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.sources.SourceMarks;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.PartitionLoss;
 import dev.pawl.protocol.PartitionRequest.LossReport;
 import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.PartitionLoss;
 import java.util.List;
 
 /**

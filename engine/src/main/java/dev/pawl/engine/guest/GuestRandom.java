@@ -2,7 +2,7 @@ package dev.pawl.engine.guest;
 
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.SplitMix;
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.ChaCha20ParameterSpec;

@@ -5,7 +5,7 @@ import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Router;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.sandbox.api.Trap;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,6 +1,6 @@
 package dev.pawl.engine.guest;
 
-import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.values.Limits;
 
 /** The reasons for which a {@link Router} refuses a {@code send}. */
 public final class SendTraps {

@@ -3,8 +3,8 @@ package dev.pawl.engine.guest;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.DeltaRuns;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
 
 /**

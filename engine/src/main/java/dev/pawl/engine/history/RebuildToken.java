@@ -1,6 +1,6 @@
 package dev.pawl.engine.history;
 
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.frames.RecordCodec;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,10 +9,10 @@ import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.instances.Instances;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.MigrateInstances;
 import dev.pawl.protocol.PartitionRequest.MigrationCounts;
 import dev.pawl.protocol.PartitionRequest.MigrationPage;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

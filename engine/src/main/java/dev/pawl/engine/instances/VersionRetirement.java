@@ -11,12 +11,12 @@ import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.instances.VersionCounts;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
 import dev.pawl.protocol.PartitionRequest.VersionsInUse;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 
 /** Serves one page of a {@link RetireVersions}. Its token is that of an {@link InstanceScan}. */

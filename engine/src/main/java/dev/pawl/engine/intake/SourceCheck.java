@@ -8,11 +8,11 @@ import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.sources.SourceMarks;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.values.ClusterFeature;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a message against the mark of its source. */

@@ -4,12 +4,12 @@ import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.sources.SourceGaps;
 import dev.pawl.engine.state.sources.SourceMarks;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.SequenceGap;
 import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.values.SequenceGap;
 import java.util.ArrayList;
 import java.util.List;
 

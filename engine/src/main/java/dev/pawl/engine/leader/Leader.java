@@ -26,12 +26,12 @@ import dev.pawl.engine.timers.PipelineHolds;
 import dev.pawl.engine.timers.StreamOutages;
 import dev.pawl.engine.timers.TimerDispatch;
 import dev.pawl.engine.timers.TimerHold;
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
 import dev.pawl.replication.Replica;
 
 /** One term of leading a partition. Nothing in it outlives that term, or is replicated. */

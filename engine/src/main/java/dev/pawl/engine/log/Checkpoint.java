@@ -1,7 +1,7 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.api.Callback;
 
 /**

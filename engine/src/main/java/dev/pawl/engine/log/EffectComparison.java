@@ -1,6 +1,6 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.WireReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * Steps through the typed effects of a checkpoint, which follow its two deltas.

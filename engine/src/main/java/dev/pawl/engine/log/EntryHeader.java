@@ -1,7 +1,7 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * What holds for all records of an entry.

@@ -8,8 +8,8 @@ import static dev.pawl.engine.log.RecordCursor.SAME_MODULE;
 import static dev.pawl.engine.log.RecordCursor.SAME_SOURCE;
 import static dev.pawl.engine.log.RecordCursor.SAME_STREAM;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.sandbox.api.Callback;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.Trap;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.FormatVersions;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.node.FormatVersions;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
 
 /**
  * Steps through the records of an entry without allocating; see {@link RecordType} for the format.

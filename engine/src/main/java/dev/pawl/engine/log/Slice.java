@@ -2,9 +2,9 @@ package dev.pawl.engine.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
 
 /** A reusable view of a byte range, so that keys and payloads are passed without copying. */

@@ -1,6 +1,6 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 
 /** The SplitMix64 generator. Replay depends on its exact values, so it must never change. */
 public final class SplitMix {

@@ -1,7 +1,7 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.storage.HistorySplitter;
 import java.util.Map;

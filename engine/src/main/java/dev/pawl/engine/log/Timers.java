@@ -1,8 +1,8 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Timer;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.pawl.engine.metrics;
 
-import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.RolloutCounts;
+import dev.pawl.protocol.node.Definitions;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

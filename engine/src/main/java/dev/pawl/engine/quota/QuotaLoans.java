@@ -9,7 +9,7 @@ import dev.pawl.protocol.PartitionRequest.QuotaKey;
 import dev.pawl.protocol.PartitionRequest.QuotaReport;
 import dev.pawl.protocol.PartitionRequest.QuotaUse;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.protocol.StoredQuota;
+import dev.pawl.protocol.values.StoredQuota;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -73,7 +73,7 @@ public final class QuotaLoans {
 
   /** Returns this partition's limit, and asks for a loan if the tenant is near its share. */
   long getLimit(Tenant tenant, StoredQuota kind) {
-    return getLimit(new QuotaKey(tenant.getId(), kind), kind.getValue(tenant.getQuotas()));
+    return getLimit(new QuotaKey(tenant.getId(), kind), tenant.getQuotas().getLimit(kind));
   }
 
   /** Returns by how much the tenant exceeds this partition's limit, which may be negative. */
@@ -84,7 +84,7 @@ public final class QuotaLoans {
 
   private long getQuota(QuotaKey key) {
     Quotas quotas = leader.loop().directory().getDefinitions().getQuotas(key.tenantId());
-    return key.quota().getValue(quotas);
+    return quotas.getLimit(key.quota());
   }
 
   private long getLimit(QuotaKey key, long quota) {
@@ -98,7 +98,7 @@ public final class QuotaLoans {
   /** Returns whether a limit that has been reached may be about to rise, and if so hastens that. */
   boolean awaitDecision(Tenant tenant, StoredQuota kind) {
     QuotaKey key = new QuotaKey(tenant.getId(), kind);
-    long quota = kind.getValue(tenant.getQuotas());
+    long quota = tenant.getQuotas().getLimit(kind);
     Loan loan = loansByKey.get(key);
     if (loan == null || getAmount(key) >= quota) {
       return false;

@@ -20,12 +20,12 @@ import dev.pawl.engine.state.memory.ResourceUsage;
 import dev.pawl.engine.state.sources.SourceMarks;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.StoredQuota;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.values.StoredQuota;
 import dev.pawl.replication.Replica;
 import java.time.Duration;
 import java.util.Arrays;
@@ -656,7 +656,7 @@ public final class StorageQuotas {
   }
 
   private boolean hasUsedHalfShare(Tenant tenant, StoredQuota kind) {
-    long quota = kind.getValue(tenant.getQuotas());
+    long quota = tenant.getQuotas().getLimit(kind);
     long factor = 2L * getPartitionCount();
     return QuotaLoans.getAmount(streams.getTotal(), kind) * factor >= quota
         && getAmount(tenant, kind) * factor >= quota;
@@ -686,7 +686,7 @@ public final class StorageQuotas {
   }
 
   private Failure describeRefusal(Tenant tenant, StoredQuota kind, String advice) {
-    Failure refusal = Tenant.describeQuota(kind.getOptionName(), kind.getValue(tenant.getQuotas()));
+    Failure refusal = Tenant.describeQuota(kind.getOptionName(), tenant.getQuotas().getLimit(kind));
     return Failure.of(
         ErrorCode.QUOTA_EXCEEDED,
         refusal.message() + " in the share of partition " + leader.partitionId() + advice);

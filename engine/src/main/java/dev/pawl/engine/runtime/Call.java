@@ -1,10 +1,10 @@
 package dev.pawl.engine.runtime;
 
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

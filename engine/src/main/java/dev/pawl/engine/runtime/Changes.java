@@ -1,12 +1,12 @@
 package dev.pawl.engine.runtime;
 
 import dev.pawl.engine.state.ChangeResults;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class Changes {
     } else if (result != null) {
       call.fail(RecordCodec.decode(Failure.class, result).asFinal());
     } else if (results.mayHaveForgotten(changeId)) {
-      call.fail(ChangeId.createExpiredFailure());
+      call.fail(Failure.ofExpiredChange());
     } else if (!runningNonces.add(changeId.nonce())) {
       call.fail(IN_PROGRESS);
     } else {

@@ -2,7 +2,7 @@ package dev.pawl.engine.runtime;
 
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.state.PartitionState;
-import dev.pawl.protocol.PartitionLoss;
+import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.replication.Replica;
 
 /** What the parts of one {@link Leader} share. */

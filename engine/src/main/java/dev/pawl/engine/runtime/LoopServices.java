@@ -9,8 +9,8 @@ import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.QueueBudget;
 import dev.pawl.engine.timers.RefusalNotices;
-import dev.pawl.protocol.Clock;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.random.RandomGenerator;
 

@@ -8,7 +8,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.sources.SequenceRows;
-import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.frames.MessageCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package dev.pawl.engine.runtime;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.values.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of a message that do not depend on any state. */

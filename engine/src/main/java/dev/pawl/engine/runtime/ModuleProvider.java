@@ -1,6 +1,6 @@
 package dev.pawl.engine.runtime;
 
-import dev.pawl.protocol.CodeId;
+import dev.pawl.protocol.values.CodeId;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.pawl.engine.runtime;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,9 +1,9 @@
 package dev.pawl.engine.runtime;
 
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
 import dev.pawl.replication.GatedAction;
 
 /** A frame that waits at the commit gate. */

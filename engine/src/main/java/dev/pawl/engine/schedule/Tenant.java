@@ -4,7 +4,7 @@ import dev.pawl.engine.metrics.TenantMetrics;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.protocol.RateLimit;
+import dev.pawl.protocol.time.RateLimit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

@@ -14,11 +14,12 @@ import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedSequences;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.BackupPage;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.frames.BackupItems;
+import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
@@ -99,7 +100,7 @@ public final class BackupReader {
   }
 
   private static BackupPage createPage(List<BackupItem> items, byte[] nextPageToken) {
-    return new BackupPage(BackupItem.encodeAll(items), nextPageToken);
+    return new BackupPage(BackupItems.encodeAll(items), nextPageToken);
   }
 
   /** Returns about how many bytes it has read for the row. */

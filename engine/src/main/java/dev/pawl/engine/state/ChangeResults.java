@@ -2,12 +2,12 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.Table;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.RecordCodec;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package dev.pawl.engine.state;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * The erasure of a key, until its outputs, dead letters and outbox messages are removed.

@@ -17,8 +17,8 @@ import dev.pawl.engine.state.instances.VersionCounts;
 import dev.pawl.engine.state.instances.Wakeup;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.replication.Replica;
 import dev.pawl.sandbox.api.Callback;
 

@@ -1,8 +1,8 @@
 package dev.pawl.engine.state;
 
-import dev.pawl.protocol.PartitionLoss.Range;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.values.PartitionLoss.Range;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 

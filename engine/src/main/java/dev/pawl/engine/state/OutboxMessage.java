@@ -2,9 +2,9 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.BackupItem.SavedForward;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * The encoding of a message in an {@link OutboxQueue}.

@@ -3,9 +3,9 @@ package dev.pawl.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.state.rows.Table;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;

@@ -16,8 +16,8 @@ import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.sources.SequenceRows;
 import dev.pawl.engine.state.sources.SourceMarks;
-import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.SequenceGap;
+import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.Replica;
 import java.util.Arrays;
 

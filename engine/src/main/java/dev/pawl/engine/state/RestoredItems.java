@@ -7,7 +7,7 @@ import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.BackupItem.SavedForward;
 import dev.pawl.protocol.BackupItem.SavedSequences;
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.frames.RecordCodec;
 
 /** Checks and applies the {@link BackupItem}s that a {@link RecordType#RESTORE_ITEM} carries. */
 public final class RestoredItems {

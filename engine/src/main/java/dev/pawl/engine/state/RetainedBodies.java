@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.rows.Table;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.storage.StoreReader;
 import java.util.ArrayList;

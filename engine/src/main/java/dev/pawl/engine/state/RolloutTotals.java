@@ -2,9 +2,9 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.Table;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.RolloutCounts;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.util.List;

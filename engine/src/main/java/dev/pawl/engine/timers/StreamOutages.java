@@ -8,7 +8,7 @@ import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest;
-import dev.pawl.protocol.StoredQuota;
+import dev.pawl.protocol.values.StoredQuota;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;

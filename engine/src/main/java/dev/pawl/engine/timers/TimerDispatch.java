@@ -20,7 +20,7 @@ import dev.pawl.engine.state.instances.ModuleWakeups;
 import dev.pawl.engine.state.instances.Wakeup;
 import dev.pawl.engine.state.instances.Wakeups;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.StoredQuota;
+import dev.pawl.protocol.values.StoredQuota;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.sandbox.api.Callback;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.pawl.engine.timers;
 
 import dev.pawl.engine.state.PartitionState;
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.pawl.engine.metrics.EngineMetrics;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.time.Clock;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -2,10 +2,10 @@ package dev.pawl.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.values.ChangeId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

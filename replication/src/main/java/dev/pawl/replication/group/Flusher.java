@@ -4,7 +4,7 @@ import dev.pawl.replication.StateMachine;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.log.EntryCache;
 import dev.pawl.replication.log.ReplicaLog;
-import dev.pawl.replication.log.StoreCut;
+import dev.pawl.replication.log.SnapshotMetadata;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.Membership;
@@ -162,8 +162,8 @@ final class Flusher {
     queue.remove(group);
     long index = collected.position().index();
     long releasableIndex = Math.min(index, stateMachine.getFirstReferencedIndex() - 1);
-    StoreCut cut =
-        new StoreCut(
+    SnapshotMetadata cut =
+        new SnapshotMetadata(
             collected.position(),
             group.getTerm(),
             collected.membership(),
@@ -229,7 +229,7 @@ final class Flusher {
     }
   }
 
-  private void onDurable(StoreCut cut, boolean isSynced) {
+  private void onDurable(SnapshotMetadata cut, boolean isSynced) {
     if (!isClosed) {
       isSyncInProgress &= !isSynced;
       group.log.release(cut.releasableIndex());

@@ -8,7 +8,7 @@ import dev.pawl.replication.election.Takeover;
 import dev.pawl.replication.host.PlannedStop;
 import dev.pawl.replication.log.EntryTypes;
 import dev.pawl.replication.log.ReplicaLog;
-import dev.pawl.replication.log.StoreCut;
+import dev.pawl.replication.log.SnapshotMetadata;
 import dev.pawl.replication.quorum.Ballot;
 import dev.pawl.replication.quorum.DemotionRules;
 import dev.pawl.replication.quorum.Electorate;
@@ -434,7 +434,7 @@ public final class Group {
     }
     beginStoreReplacement();
     store.salvage(
-        row -> StoreCut.editForSalvage(row, electorate, host.nodeId, epoch),
+        row -> SnapshotMetadata.editForSalvage(row, electorate, host.nodeId, epoch),
         isSalvaged -> {
           if (!isClosed) {
             log.saveRestartMembership(electorate.incomingVoters(), electorate.version());
@@ -540,7 +540,7 @@ public final class Group {
       return;
     }
     store.read(
-        StoreCut::readFrom,
+        SnapshotMetadata::readFrom,
         cut -> {
           if (isClosed) {
             return;

@@ -1,6 +1,6 @@
 package dev.pawl.replication.group;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.StateMachine;

@@ -1,7 +1,7 @@
 package dev.pawl.replication.group;
 
-import dev.pawl.protocol.Clock;
-import dev.pawl.protocol.MonotonicTime;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.time.MonotonicTime;
 import dev.pawl.replication.host.StallMonitor;
 import dev.pawl.replication.host.StallStatus;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package dev.pawl.replication.host;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicaStatus;
@@ -393,7 +393,7 @@ public final class ReplicaHost {
   /**
    * Handles a frame from the host with the same loop index on {@code fromNodeId}.
    *
-   * @throws dev.pawl.protocol.MalformedDataException if the frame cannot be decoded; the host
+   * @throws dev.pawl.protocol.wire.MalformedDataException if the frame cannot be decoded; the host
    *     remains usable
    */
   public void onFrame(int fromNodeId, byte[] frame) {
@@ -406,7 +406,7 @@ public final class ReplicaHost {
    * Keeps {@code frame} for the next turn if it holds only keep-alives. Thread-safe.
    *
    * @return false if the frame must be passed to {@link #onFrame}
-   * @throws dev.pawl.protocol.MalformedDataException as {@link #onFrame} does
+   * @throws dev.pawl.protocol.wire.MalformedDataException as {@link #onFrame} does
    */
   public boolean tryDeferFrame(int fromNodeId, byte[] frame) {
     if (!FrameReader.isDeferrable(frame)) {

@@ -1,6 +1,6 @@
 package dev.pawl.replication.host;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.group.Scheduler;
 import java.util.concurrent.TimeUnit;
 

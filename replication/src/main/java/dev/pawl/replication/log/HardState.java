@@ -1,8 +1,8 @@
 package dev.pawl.replication.log;
 
-import dev.pawl.protocol.FormatVersions;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.node.FormatVersions;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.replication.quorum.Lineage;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.Membership;

@@ -32,7 +32,7 @@ public final class ReplicaLog {
 
   private HardState hardState;
   private HardState durableHardState;
-  private StoreCut storedCut = StoreCut.EMPTY;
+  private SnapshotMetadata storedCut = SnapshotMetadata.EMPTY;
   private MembershipEntry latestMembership =
       new MembershipEntry(LogPosition.ZERO, Membership.EMPTY);
   private long demotionExpiryNanos;
@@ -65,7 +65,7 @@ public final class ReplicaLog {
    * Aligns the log with a durable store. A store that the log does not lead up to is a snapshot:
    * one that was installed, or a flush of entries that committed without this disk.
    */
-  public void load(StoreCut cut, boolean isSnapshot) {
+  public void load(SnapshotMetadata cut, boolean isSnapshot) {
     LogPosition position = cut.position();
     if (isSnapshot || !contains(position)) {
       if (!isSnapshot && position.index() < wal.getBaseIndex()) {
@@ -88,7 +88,7 @@ public final class ReplicaLog {
   }
 
   /** Returns whether the log has all entries that a store with this cut may refer to. */
-  public boolean canResolveReferences(StoreCut cut) {
+  public boolean canResolveReferences(SnapshotMetadata cut) {
     return !cut.hasReferences()
         || (contains(cut.position()) && wal.getBaseIndex() <= cut.releasableIndex());
   }
@@ -313,11 +313,11 @@ public final class ReplicaLog {
   }
 
   /** Returns the last cut that was handed to the store, which every later read of it sees. */
-  public StoreCut getStoredCut() {
+  public SnapshotMetadata getStoredCut() {
     return storedCut;
   }
 
-  public void setStoredCut(StoreCut cut) {
+  public void setStoredCut(SnapshotMetadata cut) {
     storedCut = cut;
   }
 

@@ -1,7 +1,7 @@
 package dev.pawl.replication.quorum;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /** The term and index of an entry, ordered as elections order logs. */
 public record LogPosition(long term, long index) {

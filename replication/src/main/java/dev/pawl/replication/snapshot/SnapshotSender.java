@@ -2,7 +2,7 @@ package dev.pawl.replication.snapshot;
 
 import dev.pawl.replication.group.Group;
 import dev.pawl.replication.group.HostContext;
-import dev.pawl.replication.log.StoreCut;
+import dev.pawl.replication.log.SnapshotMetadata;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.SnapshotChunk;
@@ -129,7 +129,7 @@ public final class SnapshotSender {
       minTermDeadlineNanos = host.getNowNanos() + MIN_TERM_TIMEOUT_NANOS;
       requestFlush();
     }
-    StoreCut cut = group.log.getStoredCut();
+    SnapshotMetadata cut = group.log.getStoredCut();
     boolean hasTimedOut = host.getNowNanos() >= flushDeadlineNanos;
     if (cut.hasReferences() && hasTimedOut) {
       // The flush may wait for a commit that needs this follower.

@@ -1,6 +1,6 @@
 package dev.pawl.replication.transport;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 

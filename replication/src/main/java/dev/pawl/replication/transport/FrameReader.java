@@ -1,7 +1,7 @@
 package dev.pawl.replication.transport;
 
-import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.replication.host.StallStatus;
 import dev.pawl.replication.log.EntryTypes;
 import dev.pawl.replication.quorum.Electorate;

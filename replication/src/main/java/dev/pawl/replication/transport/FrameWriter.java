@@ -1,6 +1,6 @@
 package dev.pawl.replication.transport;
 
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.replication.host.StallStatus;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.Lineage;

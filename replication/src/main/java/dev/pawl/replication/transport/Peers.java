@@ -1,6 +1,6 @@
 package dev.pawl.replication.transport;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.election.HandoverPacer;
 import dev.pawl.replication.group.Scheduler;
 import dev.pawl.replication.log.WalSyncer;

@@ -4,7 +4,7 @@ import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.GroupChecker;
 import dev.pawl.replication.HashChainMachine;
 import dev.pawl.replication.ReplicaStatus;

@@ -1,7 +1,7 @@
 package dev.pawl.server.config;
 
-import dev.pawl.protocol.NodeTrustManager;
-import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.frames.NodeTrustManager;
+import dev.pawl.protocol.wire.Sha256;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;

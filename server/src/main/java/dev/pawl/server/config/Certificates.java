@@ -1,6 +1,6 @@
 package dev.pawl.server.config;
 
-import dev.pawl.protocol.NodeTrustManager;
+import dev.pawl.protocol.frames.NodeTrustManager;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.Reader;

@@ -2,8 +2,8 @@ package dev.pawl.server.config;
 
 import static dev.pawl.server.config.Settings.createIntegerParser;
 
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.pawl.server.config;
 
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import java.util.List;
 
 /**

@@ -1,5 +1,8 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.bootstrap.AddressProposals;
+import dev.pawl.control.bootstrap.ClusterBootstrap;
+import dev.pawl.control.bootstrap.VersionCheck;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
@@ -11,26 +14,21 @@ import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.controller.Controller;
 import dev.pawl.control.controller.TakeoverVotes;
-import dev.pawl.control.node.AddressProposals;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogFetcher;
 import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.ClockService;
-import dev.pawl.control.node.DiskMarks;
-import dev.pawl.control.node.EpochFence;
-import dev.pawl.control.node.EpochStarter;
-import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
-import dev.pawl.control.node.MembershipCheck;
-import dev.pawl.control.node.OverrideService;
-import dev.pawl.control.node.OverrideStore;
 import dev.pawl.control.node.RefusalNotifier;
-import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.node.ReportRoutes;
 import dev.pawl.control.node.Reporter;
-import dev.pawl.control.node.StatusService;
 import dev.pawl.control.node.StopCoordinator;
-import dev.pawl.control.node.VersionCheck;
+import dev.pawl.control.recovery.DiskRollbackDetector;
+import dev.pawl.control.recovery.EpochFence;
+import dev.pawl.control.recovery.EpochStarter;
+import dev.pawl.control.recovery.MembershipCheck;
+import dev.pawl.control.recovery.OverrideService;
+import dev.pawl.control.recovery.OverrideStore;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
@@ -38,22 +36,25 @@ import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.CatalogService;
-import dev.pawl.control.service.ModuleValidator;
+import dev.pawl.control.status.ReplicaEventLog;
+import dev.pawl.control.status.StatusService;
+import dev.pawl.control.validation.ModuleValidator;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.CatalogRequest;
-import dev.pawl.protocol.ChangeId;
-import dev.pawl.protocol.ClientSession;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaListener;
@@ -87,10 +88,10 @@ final class ControlLoop implements NodeLoop {
   private final OverrideStore overrides;
   private final CatalogCopy catalogCopy;
   private final CatalogFetcher fetcher;
-  private final Formation formation;
+  private final ClusterBootstrap clusterBootstrap;
   private final EpochFence fence;
   private final MembershipCheck membershipCheck;
-  private final DiskMarks diskMarks;
+  private final DiskRollbackDetector diskRollbackDetector;
   private final ClockService clockService;
   private final RefusalNotifier refusals;
   private final NodeRequestRouter nodeRequests;
@@ -142,12 +143,13 @@ final class ControlLoop implements NodeLoop {
     overrides = new OverrideStore(resources.storage());
     catalogCopy = new CatalogCopy(self.id(), peers, timers, this::onCatalogChanged);
     fetcher = new CatalogFetcher(self.id(), identities, catalogCopy, peers, timers);
-    formation = new Formation(self.id(), identities, catalogCopy, host, peers, timers, random);
+    clusterBootstrap =
+        new ClusterBootstrap(self.id(), identities, catalogCopy, host, peers, timers, random);
     fence = new EpochFence(catalogCopy);
     membershipCheck =
         new MembershipCheck(self, identities, catalogCopy, fence, host, peers, resources.storage());
-    diskMarks =
-        new DiskMarks(
+    diskRollbackDetector =
+        new DiskRollbackDetector(
             self.id(),
             identities,
             catalogCopy,
@@ -166,7 +168,7 @@ final class ControlLoop implements NodeLoop {
             host,
             membershipCheck,
             fence,
-            diskMarks,
+            diskRollbackDetector,
             partitionLoops,
             peers,
             timers,
@@ -186,19 +188,19 @@ final class ControlLoop implements NodeLoop {
             partitionLoops,
             refusals,
             identities,
-            new AddressProposals(identities, formation),
+            new AddressProposals(identities, clusterBootstrap),
             catalogCopy,
             new CatalogSource(catalogCopy, timers),
             modules,
             timers,
-            formation,
+            clusterBootstrap,
             statusService,
             clockService,
             new OverrideService(
                 self.id(),
                 identities,
                 overrides,
-                formation,
+                clusterBootstrap,
                 catalogCopy,
                 host,
                 partitionLoops,
@@ -225,13 +227,13 @@ final class ControlLoop implements NodeLoop {
   }
 
   void start() {
-    formation.start();
+    clusterBootstrap.start();
     fetcher.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
     reportRoutes.start();
     reporter.scheduleReport();
     clockService.start();
-    diskMarks.start();
+    diskRollbackDetector.start();
     new RecoveryWatcher(
             settings.spec().id(),
             catalogCopy,
@@ -388,7 +390,7 @@ final class ControlLoop implements NodeLoop {
         || catalog.isEmpty()) {
       return false;
     }
-    return catalog.getAssignment(Frames.CATALOG_GROUP).settled().size() > 1
+    return catalog.getAssignment(Routing.CATALOG_GROUP).settled().size() > 1
         && getCatalogStatus().membership().getAllVoters().size() == 1;
   }
 
@@ -409,7 +411,7 @@ final class ControlLoop implements NodeLoop {
     }
     if (hasNodeChanged) {
       identities.onCatalog(catalogCopy.getCatalog());
-      formation.onCatalogExists();
+      clusterBootstrap.onCatalogExists();
     }
     if (hasRevokedToken) {
       environment.onTokensRevoked();
@@ -433,11 +435,11 @@ final class ControlLoop implements NodeLoop {
     partitionLoops.publishCatalog(catalog, isCurrent, identities.isInitialBoot());
     if (isCurrent && membershipRevision != catalog.getCounters().routingRevision()) {
       membershipRevision = catalog.getCounters().routingRevision();
-      Assignment assignment = catalog.getAssignment(Frames.CATALOG_GROUP);
+      Assignment assignment = catalog.getAssignment(Routing.CATALOG_GROUP);
       List<Integer> nodeIds = catalog.getNodes().stream().map(NodeRow::getId).toList();
-      host.setSettledVoters(Frames.CATALOG_GROUP, assignment.settled());
+      host.setSettledVoters(Routing.CATALOG_GROUP, assignment.settled());
       host.setTargetMembership(
-          Frames.CATALOG_GROUP, assignment.target(), nodeIds, assignment.version());
+          Routing.CATALOG_GROUP, assignment.target(), nodeIds, assignment.version());
     }
   }
 
@@ -461,7 +463,7 @@ final class ControlLoop implements NodeLoop {
   }
 
   private ReplicaStatus getCatalogStatus() {
-    return host.getStatus(Frames.CATALOG_GROUP);
+    return host.getStatus(Routing.CATALOG_GROUP);
   }
 
   private final class CatalogEvents
@@ -503,7 +505,7 @@ final class ControlLoop implements NodeLoop {
         }
         writer.update(transaction -> Controller.createCatalog(transaction, identity));
       }
-      new EpochStarter(overrides, formation, catalogCopy, host, peers, random)
+      new EpochStarter(overrides, clusterBootstrap, catalogCopy, host, peers, random)
           .start(writer, () -> startServices(writer));
     }
 
@@ -511,7 +513,7 @@ final class ControlLoop implements NodeLoop {
       writer.update(transaction -> Controller.adoptIdentity(transaction, identities.getIdentity()));
       CatalogService.NodeProbe probe =
           (nodes, onJoinable, onFailure) ->
-              formation.probeNodes(
+              clusterBootstrap.probeNodes(
                   nodes,
                   statuses ->
                       VersionCheck.findRefusal(catalogCopy.getCatalog(), statuses)
@@ -527,7 +529,7 @@ final class ControlLoop implements NodeLoop {
                   timers,
                   environment.getBackgroundExecutor(),
                   ControlLoop.this::getCatalogStatus,
-                  formation::invite));
+                  clusterBootstrap::invite));
     }
 
     @Override
@@ -553,7 +555,7 @@ final class ControlLoop implements NodeLoop {
     @Override
     public void onCall(int fromNodeId, String fromAddress, ClientSession session, byte[] frame) {
       identities.suggestAddress(fromNodeId, fromAddress);
-      if (Frames.getGroupId(frame) > Frames.CATALOG_GROUP) {
+      if (Frames.getGroupId(frame) > Routing.CATALOG_GROUP) {
         partitionLoops.postClientFrame(session, frame);
       } else {
         onClientFrame(session, frame);
@@ -562,7 +564,7 @@ final class ControlLoop implements NodeLoop {
 
     @Override
     public void onInvitation(ControlMessage.Invitation invitation) {
-      formation.onInvitation(invitation);
+      clusterBootstrap.onInvitation(invitation);
     }
 
     @Override
@@ -598,7 +600,7 @@ final class ControlLoop implements NodeLoop {
     @Override
     public void onDiskMarkNotice(int fromNodeId, ControlMessage.DiskMarkNotice notice) {
       if (identities.findIdentity() != null) {
-        diskMarks.onNotice(fromNodeId, notice.mark());
+        diskRollbackDetector.onNotice(fromNodeId, notice.mark());
       }
     }
   }

@@ -2,10 +2,10 @@ package dev.pawl.server.core;
 
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.forwarding.ForwardSession;
-import dev.pawl.protocol.ClientSession;
-import dev.pawl.protocol.Clock;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.server.config.Pools;
 import java.util.ArrayDeque;
 import java.util.Iterator;

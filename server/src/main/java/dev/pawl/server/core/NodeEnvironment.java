@@ -2,10 +2,10 @@ package dev.pawl.server.core;
 
 import dev.pawl.control.node.PeerDirectory;
 import dev.pawl.engine.runtime.EngineConfig;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -1,17 +1,17 @@
 package dev.pawl.server.core;
 
-import dev.pawl.control.node.AddressProposals;
+import dev.pawl.control.bootstrap.AddressProposals;
+import dev.pawl.control.bootstrap.ClusterBootstrap;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.ClockService;
-import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
-import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.RefusalNotifier;
-import dev.pawl.control.node.StatusService;
+import dev.pawl.control.recovery.OverrideService;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.Checks;
+import dev.pawl.control.status.StatusService;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.AcceptClockJump;
@@ -47,7 +47,7 @@ final class NodeRequestRouter {
   private final CatalogSource catalogSource;
   private final ModuleCache modules;
   private final Timers timers;
-  private final Formation formation;
+  private final ClusterBootstrap clusterBootstrap;
   private final StatusService statusService;
   private final ClockService clockService;
   private final OverrideService overrideService;
@@ -65,7 +65,7 @@ final class NodeRequestRouter {
       CatalogSource catalogSource,
       ModuleCache modules,
       Timers timers,
-      Formation formation,
+      ClusterBootstrap clusterBootstrap,
       StatusService statusService,
       ClockService clockService,
       OverrideService overrideService,
@@ -79,7 +79,7 @@ final class NodeRequestRouter {
     this.catalogSource = catalogSource;
     this.modules = modules;
     this.timers = timers;
-    this.formation = formation;
+    this.clusterBootstrap = clusterBootstrap;
     this.statusService = statusService;
     this.clockService = clockService;
     this.overrideService = overrideService;
@@ -135,7 +135,7 @@ final class NodeRequestRouter {
       case PreloadModule preload ->
           modules.preload(
               preload, catalogCopy.getCatalog(), timers, () -> responder.reply(new Done()));
-      case InitCluster init -> formation.onInit(responder, init);
+      case InitCluster init -> clusterBootstrap.onInit(responder, init);
       case AcceptTime _ -> runIfTokenIsCurrent(responder, () -> clockService.acceptTime(responder));
       case AcceptClockJump _ -> {
         environment.getClock().acceptJump();

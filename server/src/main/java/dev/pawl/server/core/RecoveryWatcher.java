@@ -7,8 +7,8 @@ import dev.pawl.control.node.PartitionLoops;
 import dev.pawl.control.node.Reconciler;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.Routing;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.host.ReplicaHost;
 import java.util.List;
@@ -77,7 +77,7 @@ final class RecoveryWatcher {
       environment.expireQuarantinedData();
     }
     if (areAllNormal && awaitsRecovery() && catalog.getNodes().size() > 1) {
-      reportUnlessGivenUp(catalog.getAssignment(Frames.CATALOG_GROUP).target());
+      reportUnlessGivenUp(catalog.getAssignment(Routing.CATALOG_GROUP).target());
     } else {
       schedulePoll();
     }

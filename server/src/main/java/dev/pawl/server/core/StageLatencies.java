@@ -1,8 +1,8 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.DurationBuckets;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
-import dev.pawl.protocol.Stage;
+import dev.pawl.protocol.time.DurationBuckets;
+import dev.pawl.protocol.values.Stage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;

@@ -1,9 +1,9 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.ClientSession;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.Stage;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.values.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;

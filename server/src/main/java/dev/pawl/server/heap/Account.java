@@ -1,6 +1,6 @@
 package dev.pawl.server.heap;
 
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;

@@ -3,7 +3,7 @@ package dev.pawl.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import dev.pawl.server.config.Pools;
 import java.io.IOException;
 import java.util.Collections;

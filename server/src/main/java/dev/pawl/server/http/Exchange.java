@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.Sha256;
-import dev.pawl.protocol.Utf8;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.Sha256;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.rendering.Row;
 import io.netty.buffer.ByteBuf;
@@ -360,7 +360,7 @@ final class Exchange implements AutoCloseable {
   }
 
   private static String decodeUtf8(String rawText) {
-    return Utf8.decode(rawText.getBytes(ISO_8859_1), 0, rawText.length());
+    return WireReader.decodeUtf8(rawText.getBytes(ISO_8859_1), 0, rawText.length());
   }
 
   private byte[] readBodyPart(int receivedBytes) {

@@ -7,7 +7,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.TlsFiles;
 import java.time.Duration;

@@ -1,8 +1,7 @@
 package dev.pawl.server.http;
 
 import dev.pawl.control.catalog.Secrets;
-import dev.pawl.protocol.Pool;
-import dev.pawl.server.HeapPlan;
+import dev.pawl.protocol.node.Pool;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.NodeConfig;
@@ -10,8 +9,11 @@ import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.HeapUsage.Part;
 import dev.pawl.server.core.Node;
 import dev.pawl.server.heap.Account;
+import dev.pawl.server.http.metrics.Metrics;
+import dev.pawl.server.http.metrics.ReplicaSampler;
+import dev.pawl.server.sizing.HeapPlan;
 import dev.pawl.server.transport.Sockets;
-import dev.pawl.storage.NodeStorage;
+import dev.pawl.storage.node.NodeStorage;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;

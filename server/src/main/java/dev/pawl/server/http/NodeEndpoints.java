@@ -9,8 +9,8 @@ import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.NodePlacement;
 import dev.pawl.protocol.CatalogRequest.Nodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.Routing;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.rendering.Row;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -65,7 +65,7 @@ final class NodeEndpoints {
   }
 
   private static <R extends Record> R callCatalog(TokenClient client, CatalogRequest<R> request) {
-    return PawlClient.await(client.getClient().call(Frames.CATALOG_GROUP, request));
+    return PawlClient.await(client.getClient().call(Routing.CATALOG_GROUP, request));
   }
 
   private static int getNodeId(Exchange exchange) {

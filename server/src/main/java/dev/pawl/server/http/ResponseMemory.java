@@ -1,7 +1,7 @@
 package dev.pawl.server.http;
 
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import dev.pawl.server.rendering.Row;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;

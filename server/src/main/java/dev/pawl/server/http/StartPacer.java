@@ -1,6 +1,6 @@
 package dev.pawl.server.http;
 
-import dev.pawl.protocol.RateLimit;
+import dev.pawl.protocol.time.RateLimit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;

@@ -3,10 +3,10 @@ package dev.pawl.server.local;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.Credentials;
@@ -88,7 +88,7 @@ public final class AddressChange {
     try (PawlClient client =
         PawlClient.connect(credentials.withAddresses(connected).toClientOptions())) {
       PawlClient.await(
-          client.call(Frames.CATALOG_GROUP, new SetNodeAddress(nodeId, address.toString())));
+          client.call(Routing.CATALOG_GROUP, new SetNodeAddress(nodeId, address.toString())));
     }
     return new TreeSet<>();
   }

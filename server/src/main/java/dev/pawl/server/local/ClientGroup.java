@@ -1,7 +1,7 @@
 package dev.pawl.server.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.Signatures;
 import java.io.BufferedOutputStream;

@@ -5,13 +5,13 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.Credentials;
 import java.io.IOException;
@@ -78,7 +78,7 @@ public final class ClusterOperator {
       long clusterId = PawlClient.await(client.callAnyNode(new GetNodeStatus())).clusterId();
       nodes.forEach(node -> requireNoOtherCluster(node, clusterId));
       List<NodeSpec> specs = nodes.stream().map(NodeStatus::spec).toList();
-      PawlClient.await(client.call(Frames.CATALOG_GROUP, new AddNodes(specs)));
+      PawlClient.await(client.call(Routing.CATALOG_GROUP, new AddNodes(specs)));
       specs.forEach(onAdded);
     }
   }

@@ -6,11 +6,11 @@ import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.ClusterStatus;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Routing;
 import dev.pawl.server.NodeMain;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
@@ -338,7 +338,7 @@ public final class LocalCluster implements AutoCloseable {
   private void stopRemovedNodes() throws IOException {
     List<Integer> removedIds = new ArrayList<>(getNodeIds());
     try (PawlClient client = connect()) {
-      PawlClient.await(client.call(Frames.CATALOG_GROUP, new ListNodes()))
+      PawlClient.await(client.call(Routing.CATALOG_GROUP, new ListNodes()))
           .nodes()
           .forEach(member -> removedIds.remove(Integer.valueOf(member.id())));
     }

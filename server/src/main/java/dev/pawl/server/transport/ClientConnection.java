@@ -3,12 +3,8 @@ package dev.pawl.server.transport;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Incarnation;
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.ReportRefusal;
@@ -17,9 +13,14 @@ import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.values.Incarnation;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Authentication;
 import io.netty.channel.Channel;
@@ -130,7 +131,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     if (Frames.getType(frame) != Frames.SEND_RESULT) {
       calls.markAnswered(Frames.getRequestId(frame));
     }
-    if (Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
+    if (Frames.getGroupId(frame) == Routing.CATALOG_GROUP) {
       channel.eventLoop().execute(() -> sendCatalogAnswer(frame));
     } else if (isOpen) {
       replies.addClientFrame(frame);
@@ -292,7 +293,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
 
   private void submitFrame(ClientSession session, byte[] frame) {
     if (Frames.getType(frame) == Frames.CHANGE
-        && Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
+        && Frames.getGroupId(frame) == Routing.CATALOG_GROUP) {
       unansweredChangeIds.add(Frames.getRequestId(frame));
     }
     queuedFrameBytes.addAndGet(partialFrameBytes);

@@ -1,11 +1,11 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.core.Authentication;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

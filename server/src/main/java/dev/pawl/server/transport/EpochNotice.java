@@ -1,8 +1,8 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import dev.pawl.protocol.frames.Frames;
 import dev.pawl.server.config.Address;
 import io.netty.channel.EventLoop;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.ClientSession;
-import dev.pawl.protocol.Incarnation;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.server.core.Authentication;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.core.Authentication;
 import dev.pawl.server.transport.PeerGreeting.Side;
 import java.util.concurrent.CompletionException;

@@ -1,6 +1,6 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.config.Address;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;

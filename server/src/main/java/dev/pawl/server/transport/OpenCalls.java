@@ -2,9 +2,10 @@ package dev.pawl.server.transport;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.config.Pools;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +41,7 @@ final class OpenCalls {
       throw new MalformedDataException("request id " + requestId + " is that of an open call");
     }
     Failure refusal = acquire(call, pools.calls(), frame.length + CALL_OVERHEAD_BYTES);
-    return refusal == null && Frames.getGroupId(frame) == Frames.CATALOG_GROUP
+    return refusal == null && Frames.getGroupId(frame) == Routing.CATALOG_GROUP
         ? acquire(call, pools.catalogCalls(), 1)
         : refusal;
   }

@@ -1,7 +1,7 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.PeerGreeting.Side;
 import io.netty.channel.EventLoop;

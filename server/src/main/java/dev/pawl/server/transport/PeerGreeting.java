@@ -1,11 +1,11 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeStatus;
-import dev.pawl.protocol.RecordCodec;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.server.config.Address;
 import java.security.MessageDigest;
 import java.security.SecureRandom;

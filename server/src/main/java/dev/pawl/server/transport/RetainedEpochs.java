@@ -1,9 +1,9 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

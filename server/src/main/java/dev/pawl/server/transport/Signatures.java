@@ -2,8 +2,8 @@ package dev.pawl.server.transport;
 
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
-import dev.pawl.protocol.RecordCodec;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

@@ -2,7 +2,7 @@ package dev.pawl.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.NodeTrustManager;
+import dev.pawl.protocol.frames.NodeTrustManager;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.TlsFiles;

@@ -1,9 +1,9 @@
 package dev.pawl.server.transport;
 
-import dev.pawl.protocol.Incarnation;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import dev.pawl.protocol.values.Incarnation;
+import dev.pawl.protocol.values.Limits;
 import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.OpenFiles;

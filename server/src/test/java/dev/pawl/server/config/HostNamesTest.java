@@ -3,7 +3,7 @@ package dev.pawl.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.protocol.NodeTrustManager;
+import dev.pawl.protocol.frames.NodeTrustManager;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;

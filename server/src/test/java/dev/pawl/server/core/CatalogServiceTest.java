@@ -32,11 +32,8 @@ import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -45,8 +42,12 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.Limits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -392,7 +393,7 @@ class CatalogServiceTest {
 
   @Test
   void malformedRequestGetsAFailure() {
-    byte[] call = Frames.encodeCall(7, Frames.CATALOG_GROUP, new ListStreams("truncated"));
+    byte[] call = Frames.encodeCall(7, Routing.CATALOG_GROUP, new ListStreams("truncated"));
 
     byte[] answer =
         cluster.await(
@@ -422,8 +423,8 @@ class CatalogServiceTest {
   private Failure getFailure(int nodeId, Principal principal, Request<?> request) {
     byte[] frame =
         request.isChange()
-            ? Frames.encodeChange(1, Frames.CATALOG_GROUP, request, cluster.beginChange())
-            : Frames.encodeCall(1, Frames.CATALOG_GROUP, request);
+            ? Frames.encodeChange(1, Routing.CATALOG_GROUP, request, cluster.beginChange())
+            : Frames.encodeCall(1, Routing.CATALOG_GROUP, request);
     byte[] answer = cluster.await(cluster.submitFrame(nodeId, principal, frame));
     assertThat(Frames.getType(answer)).as("the answer to %s", request).isEqualTo(Frames.FAILURE);
     return Frames.decodeFailure(answer);

@@ -2,9 +2,9 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.server.JumpFilteringClock;
 import java.util.HashMap;
 import java.util.List;

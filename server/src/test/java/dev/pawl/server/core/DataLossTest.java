@@ -17,12 +17,10 @@ import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.Tenant;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Incarnation;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -30,7 +28,11 @@ import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.storage.simulated.SimulatedDisk;
@@ -96,7 +98,7 @@ class DataLossTest {
     cluster.heal();
     cluster.waitUntilHealthy();
     assertThat(cluster.callNode(learnerId, new GetNodeStatus()).nonEmptyGroupIds())
-        .containsExactly(Frames.CATALOG_GROUP);
+        .containsExactly(Routing.CATALOG_GROUP);
   }
 
   @Test
@@ -373,7 +375,7 @@ class DataLossTest {
     cluster.events.runFor(10_000);
 
     assertThat(cluster.callNode(commandNodeId, new GetClusterStatus()).blockers())
-        .filteredOn(blocker -> blocker.groupIds().contains(Frames.CATALOG_GROUP))
+        .filteredOn(blocker -> blocker.groupIds().contains(Routing.CATALOG_GROUP))
         .as("blockers of the catalog")
         .extracting(Blocker::nodeId)
         .containsExactly(1, 4);
@@ -721,8 +723,8 @@ class DataLossTest {
     assertThat(((Catalog) cluster.findProcess(1).node.findDefinitions()).getBinaries().size())
         .isEqualTo(18);
     assertFails(
-        ChangeId.createExpiredFailure().code(),
-        ChangeId.createExpiredFailure().message(),
+        Failure.ofExpiredChange().code(),
+        Failure.ofExpiredChange().message(),
         () ->
             cluster.await(
                 cluster.submitChange(

@@ -1,6 +1,6 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.storage.simulated.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.forwarding.ForwardSession;
-import dev.pawl.protocol.ClientSession;
-import dev.pawl.protocol.Clock;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

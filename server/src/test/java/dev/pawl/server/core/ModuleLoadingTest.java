@@ -2,7 +2,7 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.control.service.ModuleValidator;
+import dev.pawl.control.validation.ModuleValidator;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -12,9 +12,9 @@ import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.node.Pool;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

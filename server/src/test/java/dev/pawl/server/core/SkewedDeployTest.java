@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.values.ChangeId;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

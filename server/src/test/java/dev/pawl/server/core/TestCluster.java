@@ -7,12 +7,8 @@ import dev.pawl.control.ControlConfig;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
-import dev.pawl.protocol.ChangeId;
-import dev.pawl.protocol.ClientSession;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.InitCluster;
@@ -21,7 +17,12 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
-import dev.pawl.protocol.TokenSecrets;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.TokenSecrets;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.sandbox.api.InvalidModuleException;
@@ -176,7 +177,7 @@ final class TestCluster {
   /** Makes one attempt of a request, after beginning it if it is a change. */
   <R extends Record> CompletableFuture<R> submit(
       int nodeId, Principal principal, Request<R> request) {
-    int groupId = request instanceof CatalogRequest ? Frames.CATALOG_GROUP : Frames.NO_GROUP;
+    int groupId = request instanceof CatalogRequest ? Routing.CATALOG_GROUP : Frames.NO_GROUP;
     return request.isChange()
         ? submit(nodeId, principal, request.createBeginRequest())
             .thenCompose(changeId -> submitChange(nodeId, principal, request, changeId))
@@ -186,7 +187,7 @@ final class TestCluster {
 
   <R extends Record> CompletableFuture<R> submitChange(
       int nodeId, Principal principal, Request<R> request, ChangeId changeId) {
-    byte[] frame = Frames.encodeChange(1, Frames.CATALOG_GROUP, request, changeId);
+    byte[] frame = Frames.encodeChange(1, Routing.CATALOG_GROUP, request, changeId);
     return decodeAnswer(submitFrame(nodeId, principal, frame), request);
   }
 

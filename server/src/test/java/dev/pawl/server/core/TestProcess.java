@@ -1,9 +1,9 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.sandbox.WasmRuntime;

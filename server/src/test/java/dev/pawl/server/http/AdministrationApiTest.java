@@ -10,7 +10,7 @@ import dev.pawl.engine.state.ChangeResults;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.wire.Sha256;
 import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;

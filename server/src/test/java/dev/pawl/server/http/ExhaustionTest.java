@@ -11,12 +11,13 @@ import dev.pawl.client.Message;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.Hello;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.local.Polling;
 import java.io.IOException;
@@ -183,7 +184,7 @@ class ExhaustionTest extends HttpTestBase {
   void openCatalogCallsHoldOneShare() throws Exception {
     var calls =
         IntStream.range(0, 20_000)
-            .mapToObj(_ -> client.call(Frames.CATALOG_GROUP, new ListStreams(TENANT)))
+            .mapToObj(_ -> client.call(Routing.CATALOG_GROUP, new ListStreams(TENANT)))
             .toList();
 
     for (int nodeId : cluster.getNodeIds()) {

@@ -13,9 +13,9 @@ import dev.pawl.client.SendStatus;
 import dev.pawl.client.StreamMessage;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.Routing;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -237,7 +237,7 @@ class ManyStreamsTest extends HttpTestBase {
           producer
               .delegate(delegation)
               .sendBatch(List.of(new StreamMessage(streamId, 1, Message.of("other", new byte[1]))));
-      var list = view.call(Frames.CATALOG_GROUP, new ListTokens("stale"));
+      var list = view.call(Routing.CATALOG_GROUP, new ListTokens("stale"));
       admin.callSuccessfully("POST", "/messages", createBatch(100));
       Thread.sleep(300);
       isRevocationKnown.set(true);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;

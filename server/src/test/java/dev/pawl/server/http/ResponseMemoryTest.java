@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
-import dev.pawl.server.HeapPlan;
+import dev.pawl.protocol.node.Pool;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
+import dev.pawl.server.sizing.HeapPlan;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;

@@ -5,14 +5,8 @@ import static dev.pawl.server.transport.TestNode.findFreeAddress;
 import static dev.pawl.server.transport.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
-import dev.pawl.protocol.ChangeId;
-import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Incarnation;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Hello;
@@ -20,10 +14,17 @@ import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
-import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.Incarnation;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.local.Polling;
 import java.io.IOException;
@@ -199,7 +200,7 @@ class ClientConnectionTest {
     ClientSession session = openSession();
     writeFrame(
         Frames.encodeChange(
-            5, Frames.CATALOG_GROUP, new RevokeToken("id"), new ChangeId(1, 0, 0, 0)));
+            5, Routing.CATALOG_GROUP, new RevokeToken("id"), new ChangeId(1, 0, 0, 0)));
     takeNext(node.clientFrames);
 
     node.isTokenRevoked = true;
@@ -207,8 +208,8 @@ class ClientConnectionTest {
     writeFrame(REQUEST);
     assertThat(Frames.decodeFailure(readFrame()).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
     session.send(Frames.encodeReply(3, 1, new Done()));
-    session.send(Frames.encodeReply(4, Frames.CATALOG_GROUP, new Done()));
-    session.send(Frames.encodeReply(5, Frames.CATALOG_GROUP, new Done()));
+    session.send(Frames.encodeReply(4, Routing.CATALOG_GROUP, new Done()));
+    session.send(Frames.encodeReply(5, Routing.CATALOG_GROUP, new Done()));
 
     assertThat(Frames.getRequestId(readFrame())).isEqualTo(5);
     assertClosed();

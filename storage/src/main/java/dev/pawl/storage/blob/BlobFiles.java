@@ -2,7 +2,7 @@ package dev.pawl.storage.blob;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.wire.Sha256;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;

@@ -1,6 +1,6 @@
 package dev.pawl.storage.disk;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 

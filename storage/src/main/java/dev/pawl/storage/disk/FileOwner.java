@@ -1,8 +1,8 @@
 package dev.pawl.storage.disk;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package dev.pawl.storage.disk;
 
-import dev.pawl.protocol.MonotonicTime;
+import dev.pawl.protocol.time.MonotonicTime;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 

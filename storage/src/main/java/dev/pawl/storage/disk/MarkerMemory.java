@@ -1,6 +1,6 @@
 package dev.pawl.storage.disk;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import java.io.IOException;
 import java.util.function.Predicate;
 

@@ -1,6 +1,6 @@
 package dev.pawl.storage.disk;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import java.util.random.RandomGenerator;
 
 /** All that storage uses of the operating system, and that the simulator replaces. */

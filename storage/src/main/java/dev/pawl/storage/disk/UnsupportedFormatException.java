@@ -1,6 +1,6 @@
 package dev.pawl.storage.disk;
 
-import dev.pawl.protocol.FormatVersions;
+import dev.pawl.protocol.node.FormatVersions;
 import java.io.IOException;
 import java.nio.file.Path;
 

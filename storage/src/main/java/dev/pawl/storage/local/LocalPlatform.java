@@ -1,13 +1,13 @@
 package dev.pawl.storage.local;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.storage.Format1Check;
-import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.disk.Platform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

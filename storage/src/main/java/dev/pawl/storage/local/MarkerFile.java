@@ -3,10 +3,10 @@ package dev.pawl.storage.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.disk.MarkerMemory;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,6 +1,6 @@
 package dev.pawl.storage.simulated;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 
 /** The simulation's event queue, and the time in it. */
 public interface Scheduler extends Clock {

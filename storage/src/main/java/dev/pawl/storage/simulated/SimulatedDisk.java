@@ -2,14 +2,14 @@ package dev.pawl.storage.simulated;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.Format1Check;
-import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.disk.Platform;
+import dev.pawl.storage.node.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

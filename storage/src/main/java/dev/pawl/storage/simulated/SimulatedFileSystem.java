@@ -1,6 +1,6 @@
 package dev.pawl.storage.simulated;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.NoSpaceException;

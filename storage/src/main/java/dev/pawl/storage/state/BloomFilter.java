@@ -1,7 +1,7 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 

@@ -1,8 +1,9 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.Row;
 import dev.pawl.storage.SnapshotStore;
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.disk.DamagedDataException;

@@ -1,9 +1,9 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;

@@ -1,6 +1,7 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.storage.Row;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.util.List;

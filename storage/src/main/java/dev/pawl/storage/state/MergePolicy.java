@@ -1,5 +1,6 @@
 package dev.pawl.storage.state;
 
+import dev.pawl.storage.Row;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

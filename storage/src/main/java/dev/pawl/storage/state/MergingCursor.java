@@ -1,6 +1,7 @@
 package dev.pawl.storage.state;
 
 import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.Row;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

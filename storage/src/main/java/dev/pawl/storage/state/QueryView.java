@@ -2,6 +2,7 @@ package dev.pawl.storage.state;
 
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.Row;
 import dev.pawl.storage.StoreReader;
 import java.io.Closeable;
 import java.io.IOException;

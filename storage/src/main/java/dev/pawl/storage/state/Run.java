@@ -1,7 +1,7 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;

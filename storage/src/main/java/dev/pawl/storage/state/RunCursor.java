@@ -1,7 +1,8 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.storage.Row;
 import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.Closeable;

@@ -1,6 +1,6 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.storage.disk.DamageCounter;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileHandle;

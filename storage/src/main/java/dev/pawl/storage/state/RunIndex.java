@@ -1,10 +1,11 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.MalformedDataException;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

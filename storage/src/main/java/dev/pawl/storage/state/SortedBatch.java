@@ -1,6 +1,8 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireWriter;
+import dev.pawl.storage.BatchBuffer;
+import dev.pawl.storage.Row;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;

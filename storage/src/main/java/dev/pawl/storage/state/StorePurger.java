@@ -1,6 +1,6 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.disk.BackgroundTasks;

@@ -2,7 +2,7 @@ package dev.pawl.storage.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOperations;

@@ -1,6 +1,6 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamageCounter;
 import dev.pawl.storage.disk.DamagedDataException;

@@ -2,6 +2,12 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.wal.reader.WalReaders;
+import dev.pawl.storage.wal.segments.GroupIndex;
+import dev.pawl.storage.wal.segments.LogState;
+import dev.pawl.storage.wal.segments.WalIndex;
+import dev.pawl.storage.wal.segments.WalRecord;
+import dev.pawl.storage.wal.writer.GroupCommitter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -2,6 +2,9 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.wal.reader.WalReaders;
+import dev.pawl.storage.wal.segments.SegmentFormat;
+import dev.pawl.storage.wal.segments.WalRecord;
 import java.util.List;
 
 /**

@@ -14,6 +14,30 @@ import dev.pawl.storage.disk.Scrubber;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.disk.UnsupportedFormatException;
+import dev.pawl.storage.wal.reader.HistoryArchive;
+import dev.pawl.storage.wal.reader.HistoryExtracts;
+import dev.pawl.storage.wal.reader.WalReaders;
+import dev.pawl.storage.wal.segments.GroupIndex;
+import dev.pawl.storage.wal.segments.LogState;
+import dev.pawl.storage.wal.segments.OwnerUsage;
+import dev.pawl.storage.wal.segments.RestartMarker;
+import dev.pawl.storage.wal.segments.SegmentFormat;
+import dev.pawl.storage.wal.segments.SegmentScanner;
+import dev.pawl.storage.wal.segments.SegmentVerifier;
+import dev.pawl.storage.wal.segments.Segments;
+import dev.pawl.storage.wal.segments.WalDirectory;
+import dev.pawl.storage.wal.segments.WalIndex;
+import dev.pawl.storage.wal.segments.WalMetrics;
+import dev.pawl.storage.wal.segments.WalRecord;
+import dev.pawl.storage.wal.segments.WalRecovery;
+import dev.pawl.storage.wal.writer.GroupCommitter;
+import dev.pawl.storage.wal.writer.LogWindow;
+import dev.pawl.storage.wal.writer.LossListener;
+import dev.pawl.storage.wal.writer.SegmentPreparer;
+import dev.pawl.storage.wal.writer.SegmentReclaimer;
+import dev.pawl.storage.wal.writer.SegmentTrimmer;
+import dev.pawl.storage.wal.writer.SegmentWriter;
+import dev.pawl.storage.wal.writer.SparePool;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,11 +51,6 @@ import java.util.random.RandomGenerator;
 
 /** A node's WAL and its threads. One thread opens, starts and closes it. */
 public final class Wal implements Closeable {
-  /** Runs once on the writer thread, when the durable WAL has no group with lost commits. */
-  public interface LossListener {
-    void onLossRecorded() throws IOException;
-  }
-
   private final Map<Integer, LogState> unopenedStates = new ConcurrentHashMap<>();
   private final Threads.Pool writerThread;
   private final Threads.Pool reclaimerThread;
@@ -159,7 +178,7 @@ public final class Wal implements Closeable {
   }
 
   /** Creates the segment at which the log of {@code index} starts, with only that checkpoint. */
-  static void createSegment(
+  public static void createSegment(
       WalDirectory directory, FileOwner owner, WalIndex index, StorageContext context)
       throws IOException {
     WalMetrics metrics = new WalMetrics(context.clock());

@@ -5,6 +5,14 @@ import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.HistoryGap;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.wal.reader.HistoryArchive;
+import dev.pawl.storage.wal.reader.HistoryExtracts;
+import dev.pawl.storage.wal.reader.WalReaders;
+import dev.pawl.storage.wal.segments.GroupIndex;
+import dev.pawl.storage.wal.segments.LogState;
+import dev.pawl.storage.wal.segments.OpenLog;
+import dev.pawl.storage.wal.segments.SegmentFormat;
+import dev.pawl.storage.wal.segments.WalRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -13,7 +21,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A loop's view of one group's log, until the group is deleted. */
-final class WalLog implements GroupLog {
+final class WalLog implements GroupLog, OpenLog {
   private final int groupId;
   private final LogState state;
   private final LoopWal wal;
@@ -119,7 +127,8 @@ final class WalLog implements GroupLog {
   }
 
   /** Any thread may call it. */
-  long getReferencedBytes() {
+  @Override
+  public long getReferencedBytes() {
     return referencedBytes;
   }
 
@@ -290,17 +299,20 @@ final class WalLog implements GroupLog {
   }
 
   /** Called by the writer thread. The base changes only between tasks of the loop. */
-  void onBaseRaised(long baseOrdinal) {
+  @Override
+  public void onBaseRaised(long baseOrdinal) {
     wal.execute(() -> state.raiseBase(baseOrdinal));
   }
 
   /** Called by the writer thread. */
-  void onFlushRequested(long ordinal) {
+  @Override
+  public void onFlushRequested(long ordinal) {
     flushOrdinal = ordinal;
   }
 
   /** Called by the writer thread. Each state of the log gets one attempt. */
-  void onRelocationRequested(long lastOrdinal) {
+  @Override
+  public void onRelocationRequested(long lastOrdinal) {
     wal.execute(
         () -> {
           if (lastOrdinal > relocationOrdinal
@@ -320,7 +332,8 @@ final class WalLog implements GroupLog {
   }
 
   /** Returns the size of the last relocation, or 0 after a release. Any thread may call it. */
-  long getRelocatedBytes() {
+  @Override
+  public long getRelocatedBytes() {
     return relocatedBytes;
   }
 

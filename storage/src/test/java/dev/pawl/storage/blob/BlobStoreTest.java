@@ -2,7 +2,7 @@ package dev.pawl.storage.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.wire.Sha256;
 import dev.pawl.storage.SimulatedNode;
 import dev.pawl.storage.blob.BlobWriter.Result;
 import dev.pawl.storage.simulated.SimulatedDisk;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.storage.Format1Check;
-import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.disk.MarkerMemory;
+import dev.pawl.storage.node.NodeStorage;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;

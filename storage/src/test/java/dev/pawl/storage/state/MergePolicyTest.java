@@ -2,6 +2,7 @@ package dev.pawl.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.BatchBuffer;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package dev.pawl.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.BatchBuffer;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;

@@ -1,13 +1,19 @@
 package dev.pawl.storage.wal;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.wal.segments.FrameBuffer;
+import dev.pawl.storage.wal.segments.GroupIndex;
+import dev.pawl.storage.wal.segments.RecordCodec;
+import dev.pawl.storage.wal.segments.SegmentFormat;
+import dev.pawl.storage.wal.segments.WalIndex;
+import dev.pawl.storage.wal.segments.WalRecord;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Builds the content of a segment file in memory. */
-final class SegmentImage {
+public final class SegmentImage {
   private static final long WAL_ID = 0x1234_5678_9abc_def0L;
 
   private final FrameBuffer frame =
@@ -18,7 +24,7 @@ final class SegmentImage {
   private int frameOffset = SegmentFormat.FIRST_FRAME_OFFSET;
 
   /** Starts a segment over the previous content of a file. */
-  SegmentImage(long segmentNumber, byte[] previousBytes) {
+  public SegmentImage(long segmentNumber, byte[] previousBytes) {
     this.segmentNumber = segmentNumber;
     this.bytes = previousBytes.clone();
     byte[] header =
@@ -36,7 +42,7 @@ final class SegmentImage {
     frame.addRecord(WAL_ID ^ getRecordPosition(), fields, Bytes.EMPTY);
   }
 
-  void addRecord(WalRecord record) {
+  public void addRecord(WalRecord record) {
     long position = getRecordPosition();
     GroupIndex group = index.getGroup(record.groupId());
     WireWriter fields = new WireWriter();
@@ -51,12 +57,12 @@ final class SegmentImage {
   }
 
   /** Writes the current frame, and returns the offset after its last record. */
-  int commit() {
+  public int commit() {
     return commit(frameOffset);
   }
 
   /** Writes the current frame as if those from {@code confirmedOffset} were still in flight. */
-  int commit(int confirmedOffset) {
+  public int commit(int confirmedOffset) {
     int endOffset = frameOffset + frame.getSizeBytes();
     ByteBuffer blocks =
         frame.finish(
@@ -66,11 +72,11 @@ final class SegmentImage {
     return endOffset;
   }
 
-  int getFrameOffset() {
+  public int getFrameOffset() {
     return frameOffset;
   }
 
-  byte[] copyBytes() {
+  public byte[] copyBytes() {
     return bytes.clone();
   }
 

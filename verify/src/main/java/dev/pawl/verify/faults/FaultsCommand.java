@@ -2,7 +2,7 @@ package dev.pawl.verify.faults;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.values.Limits;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.config.ClusterDirectory;

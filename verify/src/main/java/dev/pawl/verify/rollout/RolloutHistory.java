@@ -1,9 +1,9 @@
 package dev.pawl.verify.rollout;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.Output;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,15 +5,49 @@ import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Subscription;
-import dev.pawl.verify.simulation.Topology.StreamLayout;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.verify.simulation.cluster.ClockFaults;
+import dev.pawl.verify.simulation.cluster.Cluster;
+import dev.pawl.verify.simulation.cluster.Environment;
+import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Machine;
+import dev.pawl.verify.simulation.cluster.Scenario;
+import dev.pawl.verify.simulation.cluster.Violation;
+import dev.pawl.verify.simulation.driver.Client;
+import dev.pawl.verify.simulation.driver.FaultInjector;
+import dev.pawl.verify.simulation.driver.Operator;
+import dev.pawl.verify.simulation.driver.ReplicaComparison;
+import dev.pawl.verify.simulation.model.History;
+import dev.pawl.verify.simulation.model.Message;
+import dev.pawl.verify.simulation.model.Topology;
+import dev.pawl.verify.simulation.model.Topology.StreamLayout;
+import dev.pawl.verify.simulation.modes.DataLossRun;
+import dev.pawl.verify.simulation.modes.PipelineRun;
+import dev.pawl.verify.simulation.modes.RolloutRun;
+import dev.pawl.verify.simulation.probes.AvailabilityProbe;
+import dev.pawl.verify.simulation.probes.MergeProbe;
+import dev.pawl.verify.simulation.probes.RefusalProbe;
+import dev.pawl.verify.simulation.probes.SourceRenewalProbe;
+import dev.pawl.verify.simulation.probes.SteadyLoadProbe;
+import dev.pawl.verify.simulation.workload.Administrator;
+import dev.pawl.verify.simulation.workload.DeadLetterDrain;
+import dev.pawl.verify.simulation.workload.Deployer;
+import dev.pawl.verify.simulation.workload.FinalAudit;
+import dev.pawl.verify.simulation.workload.HistoryChecker;
+import dev.pawl.verify.simulation.workload.InstanceReader;
+import dev.pawl.verify.simulation.workload.OutputConsumer;
+import dev.pawl.verify.simulation.workload.ReplayCoverage;
+import dev.pawl.verify.simulation.workload.Source;
+import dev.pawl.verify.simulation.workload.TenantChurn;
+import dev.pawl.verify.simulation.workload.Workload;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -40,7 +74,6 @@ public final class Simulation {
   private static final long INSPECTION_INTERVAL_MILLIS = 25;
   private static final int REPLAYS_PER_PARTITION = 4;
   private static final String FIRST_SUBSCRIPTION = "first";
-  static final String SECOND_SUBSCRIPTION = "second";
   private static final Map<String, List<String>> MODULES_BY_STREAM =
       new TreeMap<>(Map.of("pair", List.of("first", "second"), "single", List.of("only")));
 
@@ -232,9 +265,9 @@ public final class Simulation {
     MODULES_BY_STREAM.forEach(
         (stream, modules) -> {
           String tenant = hasOneTenant ? "tenant" : "tenant-" + stream;
-          callAndWait(Frames.CATALOG_GROUP, new CreateTenant(tenant));
+          callAndWait(Routing.CATALOG_GROUP, new CreateTenant(tenant));
           if (scenario.hasTightQuotas()) {
-            callAndWait(Frames.CATALOG_GROUP, new SetQuotas(tenant, TIGHT_QUOTAS.toLimits()));
+            callAndWait(Routing.CATALOG_GROUP, new SetQuotas(tenant, TIGHT_QUOTAS.toLimits()));
           }
           for (String module : modules) {
             Client client = new Client(environment, cluster);
@@ -243,7 +276,7 @@ public final class Simulation {
             deployer.deployNextVersion();
           }
           waitForDeployers();
-          int id = callAndWait(Frames.CATALOG_GROUP, new DescribeStream(tenant, stream)).id();
+          int id = callAndWait(Routing.CATALOG_GROUP, new DescribeStream(tenant, stream)).id();
           streams.add(new StreamLayout(id, tenant, stream, modules));
         });
     Partitioner partitioner = callAndWait(Frames.NO_GROUP, new GetRouting()).partitioner();
@@ -256,14 +289,15 @@ public final class Simulation {
     boolean isClusterWide = environment.drawBoolean(0.5);
     for (int streamId : isClusterWide ? List.of(PartitionRequest.ALL_STREAMS) : streamIds) {
       callAndWait(
-          Frames.CATALOG_GROUP, new CreateSubscription(streamId, SECOND_SUBSCRIPTION, false));
-      addConsumers(workload, streamId, SECOND_SUBSCRIPTION);
+          Routing.CATALOG_GROUP,
+          new CreateSubscription(streamId, Topology.SECOND_SUBSCRIPTION, false));
+      addConsumers(workload, streamId, Topology.SECOND_SUBSCRIPTION);
     }
     for (int streamId : streamIds) {
       if (scenario.hasTenantChurn()) {
         // Its administrators may delete the default subscription of every stream.
         callAndWait(
-            Frames.CATALOG_GROUP, new CreateSubscription(streamId, FIRST_SUBSCRIPTION, true));
+            Routing.CATALOG_GROUP, new CreateSubscription(streamId, FIRST_SUBSCRIPTION, true));
         addConsumers(workload, streamId, FIRST_SUBSCRIPTION);
       } else {
         addConsumers(workload, streamId, Subscription.DEFAULT_NAME);
@@ -287,7 +321,7 @@ public final class Simulation {
   private void demandProgress(Workload workload, Administrator administrator) {
     long healedAtNanos = environment.getNowNanos();
     waitUntil(() -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
-    operator.checkNodes(callAndWait(Frames.CATALOG_GROUP, new ListNodes()));
+    operator.checkNodes(callAndWait(Routing.CATALOG_GROUP, new ListNodes()));
     waitForDeployers();
     DeadLetterDrain drain = new DeadLetterDrain(workload);
     if (scenario.hasTightQuotas()) {

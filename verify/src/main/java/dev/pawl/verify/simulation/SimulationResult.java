@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.verify.simulation.cluster.Invariant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.pawl.verify.soak;
 
-import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.values.Limits;
 
 /**
  * A way to use much of a node within the default quotas, and the guest code that it needs. Every

@@ -11,15 +11,15 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
 import dev.pawl.client.SendResult;
 import dev.pawl.client.StreamMessage;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.server.config.Address;
@@ -136,7 +136,7 @@ final class HostileTenant {
       }
       case OPEN_CALLS ->
           IntStream.range(0, 2_000)
-              .mapToObj(_ -> client.call(Frames.CATALOG_GROUP, new ListStreams(tenant)))
+              .mapToObj(_ -> client.call(Routing.CATALOG_GROUP, new ListStreams(tenant)))
               .toList()
               .forEach(PawlClient::await);
       case LARGE_CONFIGURATIONS -> {

@@ -3,10 +3,10 @@ package dev.pawl.verify.soak;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.client.ClientOptions;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.Hello;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.Pools;
 import java.io.DataInputStream;

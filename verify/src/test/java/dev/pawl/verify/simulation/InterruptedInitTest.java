@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.verify.simulation.cluster.Cluster;
+import dev.pawl.verify.simulation.cluster.Environment;
+import dev.pawl.verify.simulation.cluster.Machine;
+import dev.pawl.verify.simulation.cluster.Scenario;
+import dev.pawl.verify.simulation.driver.Client;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,7 +66,7 @@ class InterruptedInitTest {
 
     assertThat(callCoordinator(new GetNodeStatus()).clusterId())
         .isNotEqualTo(NodeStatus.NO_CLUSTER);
-    callAndWait(Frames.CATALOG_GROUP, new CreateTenant("tenant"));
+    callAndWait(Routing.CATALOG_GROUP, new CreateTenant("tenant"));
   }
 
   private InitCluster createInitRequest() {

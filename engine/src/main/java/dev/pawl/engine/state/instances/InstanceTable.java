@@ -6,7 +6,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.memory.MemoryBudget;
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.function.IntPredicate;
 
 /**

@@ -1,7 +1,7 @@
 package dev.pawl.engine.state.instances;
 
 import dev.pawl.engine.log.Slice;
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.wire.Bytes;
 
 /**
  * The layout of an instance in memory: one byte array, so that it costs one object and no pointer.

@@ -1,7 +1,7 @@
 package dev.pawl.engine.state.memory;
 
 import dev.pawl.engine.state.PartitionState;
-import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.node.Pool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;

@@ -1,8 +1,8 @@
 package dev.pawl.engine.state.memory;
 
 import dev.pawl.engine.state.sources.SequenceRows;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package dev.pawl.engine.state.sources;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * One epoch of a key's sequences, decoded from the state of the key's row. Mutable, for reuse.

@@ -1,9 +1,9 @@
 package dev.pawl.engine.state.sources;
 
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * The applied sequences of one key, as a bounded list of ranges. Mutable, for reuse.

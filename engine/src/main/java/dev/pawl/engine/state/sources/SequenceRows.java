@@ -12,9 +12,9 @@ import dev.pawl.engine.state.instances.InstanceTable;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
-import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.protocol.wire.WireWriter;
 
 /**
  * Keeps each key's {@link KeySequences} in the {@link InstanceCache}, which loads, flushes and

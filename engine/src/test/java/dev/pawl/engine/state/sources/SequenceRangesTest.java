@@ -3,8 +3,8 @@ package dev.pawl.engine.state.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.engine.state.sources.SequenceRanges.Status;
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.WireWriter;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.Random;
 import java.util.stream.IntStream;

@@ -2,8 +2,8 @@ package dev.pawl.engine.state.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.Limits;
-import dev.pawl.protocol.SequenceGap;
+import dev.pawl.protocol.values.Limits;
+import dev.pawl.protocol.values.SequenceGap;
 import org.junit.jupiter.api.Test;
 
 class SourceGapsTest {

@@ -1,0 +1,5 @@
+/** The cluster's status, as an operator sees it. */
+@NullMarked
+package dev.pawl.control.status;
+
+import org.jspecify.annotations.NullMarked;

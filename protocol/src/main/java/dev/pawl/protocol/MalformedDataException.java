@@ -1,8 +1,0 @@
-package dev.pawl.protocol;
-
-/** Bytes do not follow the format that their reader expects. */
-public final class MalformedDataException extends RuntimeException {
-  public MalformedDataException(String message) {
-    super(message);
-  }
-}

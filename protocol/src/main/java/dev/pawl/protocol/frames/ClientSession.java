@@ -1,0 +1,36 @@
+package dev.pawl.protocol.frames;
+
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** A node's side of an authenticated client connection, as an event loop sees it. */
+public interface ClientSession {
+  Principal getPrincipal();
+
+  /** Returns the id of the catalog's token, or null for a peer and for {@code operator-token}. */
+  default @Nullable String findTokenId() {
+    return null;
+  }
+
+  /** Queues a frame, without blocking, and takes ownership of it. Ignored once closed. */
+  void send(byte[] frame);
+
+  boolean isOpen();
+
+  /**
+   * Returns why a frame that has waited for its event loop must not run, or null. A token may have
+   * been revoked since the frame arrived.
+   */
+  default @Nullable Failure checkToken() {
+    return null;
+  }
+
+  /** Reports that an event loop has taken a frame of this session from its queue. */
+  default void releaseFrame(byte[] frame) {}
+
+  /** Charges the tenant for a call's reply until it is written, or returns the refusal. */
+  default @Nullable Failure reserveReply(long requestId, long sizeBytes) {
+    return null;
+  }
+}

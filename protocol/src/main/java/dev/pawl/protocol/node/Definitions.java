@@ -1,0 +1,75 @@
+package dev.pawl.protocol.node;
+
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.PartitionLoss;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable view of the committed catalog: what partitions need of it. Thread-safe. */
+public interface Definitions {
+  /** Returns a number that rises when another answer here changes, or a token is revoked. */
+  long getRevision();
+
+  boolean isEnabled(ClusterFeature feature);
+
+  Partitioner getPartitioner();
+
+  @Nullable StreamDefinition findStream(int streamId);
+
+  @Nullable StreamDefinition findStream(String tenant, String name);
+
+  default @Nullable ModuleDefinition findModule(PartitionRequest.ModuleId id) {
+    StreamDefinition stream = findStream(id.streamId());
+    return stream == null
+        ? null
+        : stream.modules().stream()
+            .filter(module -> module.id() == id.moduleId())
+            .findAny()
+            .orElse(null);
+  }
+
+  /** Returns the highest stream id ever assigned; a missing stream at or below it was removed. */
+  int getLastStreamId();
+
+  Quotas getQuotas(int tenantId);
+
+  boolean hasTenant(int tenantId);
+
+  /** Returns the subscriptions that cover every stream of every tenant. */
+  List<Subscription> getClusterSubscriptions();
+
+  /** Returns a stream id up to which every restore has finished. */
+  int getFinishedStreamId();
+
+  /** Returns a number that rises with each finished restore, and is 0 before the first. */
+  long getRestoreEpoch();
+
+  /** Returns an entry for each partition, from 1, or none until cluster version 4 checks losses. */
+  default List<PartitionLoss> getLosses() {
+    return List.of();
+  }
+
+  /** Returns how far the start of a partition's {@code historyEpoch} has been checked. */
+  default PartitionLoss.Stage getLossStage(int partition, long historyEpoch) {
+    if (historyEpoch == 0 || getLosses().isEmpty()) {
+      return PartitionLoss.Stage.CHECKED;
+    }
+    PartitionLoss loss = getLosses().get(partition - 1);
+    return loss.historyEpoch() == historyEpoch ? loss.stage() : PartitionLoss.Stage.UNCHECKED;
+  }
+
+  /** Returns whether {@code partition} is known to have lost the entry of {@code position}. */
+  default boolean isPositionLost(int partition, long position) {
+    return !getLosses().isEmpty() && getLosses().get(partition - 1).isLost(position);
+  }
+
+  default boolean isRestoring(int streamId) {
+    return streamId > getFinishedStreamId() && getPartitioner().findOrigin(streamId) != null;
+  }
+}

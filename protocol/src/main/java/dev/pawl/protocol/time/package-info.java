@@ -1,0 +1,5 @@
+/** Clocks, rates and durations. */
+@NullMarked
+package dev.pawl.protocol.time;
+
+import org.jspecify.annotations.NullMarked;

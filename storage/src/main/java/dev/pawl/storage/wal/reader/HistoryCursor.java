@@ -1,0 +1,312 @@
+package dev.pawl.storage.wal.reader;
+
+import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.HistoryGap;
+import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.wal.segments.GroupIndex;
+import dev.pawl.storage.wal.segments.Segments;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a group's entries in the WAL, or else in the {@link HistoryArchive}, on a reader thread.
+ */
+public final class HistoryCursor {
+  private final GroupIndex group;
+  private final EntryCursor walCursor;
+  private final HistoryArchive archive;
+  private final Segments segments;
+
+  /** From this index on, the WAL has no gap. */
+  private final long lastRangeStartIndex;
+
+  private HistoryArchive.@Nullable GroupFiles groupFiles;
+  private HistoryArchive.@Nullable ChunkFile loadedFile;
+  private List<LogEntry> loadedEntries = List.of();
+
+  /** The file that has replaced the last damaged entry of the WAL. */
+  private HistoryArchive.@Nullable ChunkFile replacement;
+
+  /** The time from which the last entry that was found expires. */
+  private long writeMillis;
+
+  HistoryCursor(GroupIndex group, RecordReader reader, HistoryArchive archive, Segments segments) {
+    this.segments = segments;
+    this.group = group;
+    this.archive = archive;
+    walCursor = new EntryCursor(group, reader);
+    lastRangeStartIndex = group.getState().getRangeStartIndexes().stream().findFirst().orElse(0L);
+  }
+
+  long getLastRangeStartIndex() {
+    return lastRangeStartIndex;
+  }
+
+  /**
+   * Returns the first entry from {@code minIndex} on whose segment is retained, or the index after
+   * the last. {@code minIndex} is in the last range.
+   */
+  long findFirstIndexInWal(long minIndex) throws IOException {
+    long low = minIndex;
+    long high = group.getState().getLastIndex() + 1;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (findInWal(middle) == null) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the entry at {@code index}, or null if it is not retained. */
+  @Nullable LogEntry find(long index) throws IOException {
+    if (index >= lastRangeStartIndex) {
+      return findInWal(index);
+    }
+    HistoryArchive.ChunkFile file = getFiles().findFile(index);
+    if (file == null) {
+      // The WAL's entry may not have committed, so a scan must not continue into it.
+      return getFiles().gapSuccessorIndexes().contains(index + 1) ? null : findInWal(index);
+    }
+    LogEntry copied = findInFile(file, index);
+    if (copied != null
+        && copied.type() == LogEntry.COMMAND_WITHOUT_INPUTS
+        && group.getState().hasEntry(index, copied.term())) {
+      return Objects.requireNonNullElse(findInWal(index), copied);
+    }
+    return copied;
+  }
+
+  private @Nullable LogEntry findInWal(long index) throws IOException {
+    LogEntry entry = findInReplacement(index);
+    if (entry != null) {
+      return entry;
+    }
+    try {
+      entry = walCursor.find(index);
+    } catch (DamagedDataException damage) {
+      replacement = archive.findReplacement(group, index);
+      entry = findInReplacement(index);
+      if (entry == null) {
+        throw damage;
+      }
+      return entry;
+    }
+    if (entry != null) {
+      writeMillis = archive.getSegmentMillis(walCursor.getSegmentNumber());
+    }
+    return entry;
+  }
+
+  private @Nullable LogEntry findInReplacement(long index) throws IOException {
+    if (replacement == null || !replacement.contains(index)) {
+      return null;
+    }
+    LogEntry entry = findInFile(replacement, index);
+    return entry != null && group.getState().hasEntry(index, entry.term()) ? entry : null;
+  }
+
+  private @Nullable LogEntry findInFile(HistoryArchive.ChunkFile file, long index)
+      throws IOException {
+    if (!file.equals(loadedFile)) {
+      loadedEntries = archive.readEntries(file);
+      loadedFile = file;
+    }
+    writeMillis = file.writeMillis();
+    return loadedEntries.isEmpty() ? null : loadedEntries.get((int) (index - file.firstIndex()));
+  }
+
+  /** See {@link dev.pawl.storage.GroupLog#findHistoryStarts}. */
+  public IntToLongFunction findStartMillisByOwner(
+      HistoryExtracts extracts, ToLongFunction<LogEntry> getProposalMillis) throws IOException {
+    long lastIndex = group.getState().getLastIndex();
+    long firstIndex = lastIndex + 1;
+    // A file may outlast the segments of later entries, so each part is checked, newest first.
+    while (firstIndex > getNewestGapSuccessorIndex()) {
+      HistoryArchive.ChunkFile file = getFiles().findFile(firstIndex - 1);
+      firstIndex = file != null ? file.firstIndex() : getWalPartStartIndex(firstIndex - 1);
+      if (file == null && isDeletedFromWal(firstIndex)) {
+        return findStartMillisOfDeletedPart(extracts);
+      }
+    }
+    if (firstIndex == 1) {
+      return _ -> 0;
+    }
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      LogEntry entry = find(index);
+      long startMillis = entry == null ? Long.MAX_VALUE : getProposalMillis.applyAsLong(entry);
+      if (startMillis != Long.MAX_VALUE) {
+        return _ -> startMillis;
+      } else if (entry == null || entry.isCommand()) {
+        break;
+      }
+    }
+    long nowMillis = extracts.getNowMillis();
+    return _ -> nowMillis;
+  }
+
+  private IntToLongFunction findStartMillisOfDeletedPart(HistoryExtracts extracts) {
+    long walStartMillis = extracts.getWalStartMillis();
+    return ownerId -> {
+      // A later range may have started at any time of the chain.
+      HistoryExtracts.Chain chain = lastRangeStartIndex == 1 ? extracts.findChain(ownerId) : null;
+      return chain == null ? walStartMillis : Math.min(walStartMillis, chain.startMillis());
+    };
+  }
+
+  /** Returns the entry whose predecessor is in no range and no file, or 1. */
+  private long getNewestGapSuccessorIndex() {
+    long lastIndex = group.getState().getLastIndex();
+    return group.getState().hasOrdinal(lastIndex)
+        ? getFiles().gapSuccessorIndexes().stream().findFirst().orElse(1L)
+        : lastIndex + 1;
+  }
+
+  /** Returns the first of the consecutive entries up to {@code index} that only the WAL has had. */
+  private long getWalPartStartIndex(long index) {
+    Map.Entry<Long, HistoryArchive.ChunkFile> floor =
+        getFiles().filesByFirstIndex().floorEntry(index);
+    return group.getState().getRangeStartIndexes().stream()
+        .filter(startIndex -> startIndex <= index)
+        .reduce(floor == null ? 1 : floor.getValue().key().successorIndex(), Math::max);
+  }
+
+  private boolean isDeletedFromWal(long index) throws IOException {
+    try {
+      return walCursor.find(index) == null;
+    } catch (DamagedDataException _) {
+      return false;
+    }
+  }
+
+  /** See {@link dev.pawl.storage.GroupLog#findHistoryGap}. */
+  public @Nullable HistoryGap findNewestGap() throws IOException {
+    long lastIndex = group.getState().getLastIndex();
+    long firstIndex = getNewestGapSuccessorIndex();
+    if (lastIndex > 0 && firstIndex > lastIndex) {
+      return new HistoryGap(firstIndex, 0);
+    }
+    HistoryGap damage = archive.getDamageCount() == 0 ? null : findNewestDamage(firstIndex);
+    if (damage != null || firstIndex == 1) {
+      return damage;
+    }
+    try {
+      LogEntry first = find(firstIndex);
+      return first == null
+          ? null
+          : new HistoryGap(
+              firstIndex, first.term(), group.getState().getSnapshotTermBefore(firstIndex));
+    } catch (DamagedDataException _) {
+      return findNewestDamage(firstIndex);
+    }
+  }
+
+  /** Reads only where damage is known, and a logarithmic number of entries elsewhere. */
+  private @Nullable HistoryGap findNewestDamage(long firstIndex) throws IOException {
+    HistoryGap candidate = new HistoryGap(group.getState().getLastIndex() + 1, 0);
+    long stride = 1;
+    while (candidate.successorIndex() > firstIndex) {
+      long index = candidate.successorIndex() - 1;
+      HistoryArchive.ChunkFile file = getFiles().findFile(index);
+      if (file != null && archive.isDamaged(file)) {
+        return candidate;
+      } else if (file != null) {
+        candidate = new HistoryGap(file.firstIndex(), file.firstTerm());
+        continue;
+      }
+      try {
+        if (find(index) == null) {
+          return null;
+        }
+      } catch (DamagedDataException _) {
+        return candidate;
+      }
+      boolean isIntact = index - stride >= firstIndex && isIntactInWal(index - stride, index);
+      index -= isIntact ? stride : 0;
+      stride = isIntact ? 2 * stride : 1;
+      candidate = new HistoryGap(index, group.getState().getTerm(index));
+    }
+    return null;
+  }
+
+  /** Returns whether the WAL has those entries and all between them, in undamaged segments. */
+  private boolean isIntactInWal(long firstIndex, long lastIndex) throws IOException {
+    if (!getFiles().filesByFirstIndex().subMap(firstIndex, lastIndex).isEmpty()
+        || getFiles().findFile(firstIndex) != null) {
+      return false;
+    }
+    try {
+      if (walCursor.find(lastIndex) == null) {
+        return false;
+      }
+      long lastNumber = walCursor.getSegmentNumber();
+      return walCursor.find(firstIndex) != null
+          && !segments.hasDamage(walCursor.getSegmentNumber(), lastNumber);
+    } catch (DamagedDataException _) {
+      return false;
+    }
+  }
+
+  /**
+   * A chunk expires with its oldest entry, so it holds only entries of about the same age. It ends
+   * before a damaged entry, unless that is its first.
+   */
+  public HistoryChunk readChunk(
+      HistoryGap gap, int maxBytes, ToLongFunction<LogEntry> getProposalMillis) throws IOException {
+    long index = gap.successorIndex();
+    LogEntry successor = find(index);
+    boolean hasLastEntry =
+        gap.lastTerm() > 0 && group.getState().hasEntry(index - 1, gap.lastTerm());
+    if (!hasLastEntry && (successor == null || successor.term() != gap.successorTerm())) {
+      return HistoryChunk.EMPTY;
+    }
+    List<LogEntry> entries = new ArrayList<>();
+    long spanMillis = archive.getMaxSegmentSpanMillis();
+    long oldestMillis = Long.MAX_VALUE;
+    long minMillis = Long.MIN_VALUE;
+    try {
+      for (long sizeBytes = 0; sizeBytes < maxBytes; ) {
+        index--;
+        // The request proves that the WAL's entry has committed.
+        LogEntry entry =
+            hasLastEntry && entries.isEmpty() && find(index) == null
+                ? findInWal(index)
+                : find(index);
+        if (entry == null) {
+          break;
+        }
+        long entryMillis =
+            Math.min(writeMillis - spanMillis, getProposalMillis.applyAsLong(entry)) + spanMillis;
+        if (entryMillis < minMillis) {
+          break;
+        } else if (entries.isEmpty()) {
+          minMillis = entryMillis - archive.getMaxChunkSpanMillis();
+        }
+        entries.add(entry);
+        oldestMillis = Math.min(oldestMillis, entryMillis);
+        sizeBytes += WalReaders.ENTRY_OVERHEAD_BYTES + entry.payload().length;
+      }
+    } catch (DamagedDataException damage) {
+      if (entries.isEmpty()) {
+        throw damage;
+      }
+    }
+    return entries.isEmpty() ? HistoryChunk.EMPTY : new HistoryChunk(entries, oldestMillis);
+  }
+
+  private HistoryArchive.GroupFiles getFiles() {
+    if (groupFiles == null) {
+      groupFiles = archive.findFiles(group);
+    }
+    return groupFiles;
+  }
+}

@@ -1,0 +1,165 @@
+package dev.pawl.verify.simulation.modes;
+
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ClusterStatus.Blocker;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.verify.simulation.cluster.Cluster;
+import dev.pawl.verify.simulation.cluster.Environment;
+import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Machine;
+import dev.pawl.verify.simulation.driver.Client;
+import dev.pawl.verify.simulation.driver.FaultInjector;
+import dev.pawl.verify.simulation.driver.Operator;
+import dev.pawl.verify.simulation.driver.Waiter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phases of a run that exceeds the fault bound. In each round, under other faults and often
+ * during a change of nodes, one node is cut off and most or all of the others lose their disks. The
+ * faults end, the groups that wait must keep waiting, and the operator then runs the command that
+ * the cluster's status prints.
+ */
+public final class DataLossRun {
+  private static final long FAULT_MILLIS = 4_000;
+  private static final long WAIT_CHECK_MILLIS = 2_000;
+  private static final long QUIET_PERIOD_MILLIS = 3_000;
+
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final FaultInjector faults;
+  private final Waiter waiter;
+  private final Client client;
+  private final DataLossWorkload workload;
+  private final DataLossHistory history;
+  private boolean isCommandPending;
+
+  public DataLossRun(
+      Environment environment,
+      Cluster cluster,
+      Operator operator,
+      FaultInjector faults,
+      Waiter waiter) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.operator = operator;
+    this.faults = faults;
+    this.waiter = waiter;
+    client = new Client(environment, cluster);
+    workload = new DataLossWorkload(environment, cluster);
+    history = workload.getHistory();
+  }
+
+  public long getAcknowledgedCount() {
+    return history.getAcknowledgedCount();
+  }
+
+  public void run() {
+    operator.disableAddressProbes();
+    workload.start();
+    waitForAcknowledgement();
+    DataLossPipeline pipeline = null;
+    for (int remaining = environment.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
+      if (pipeline == null) {
+        pipeline = new DataLossPipeline(environment, cluster, waiter, "pipeline-" + remaining);
+      }
+      waitUntilSettled();
+      List<Integer> settledIds = operator.getMemberIds();
+      if (environment.drawBoolean(0.5)) {
+        environment.scheduleWithin(FAULT_MILLIS / 2, operator::changeMembership);
+      }
+      environment.scheduleWithin(FAULT_MILLIS / 2, () -> loseDisks(settledIds));
+      faults.injectFor(FAULT_MILLIS);
+      recover();
+      pipeline = pipeline.audit() ? pipeline : null;
+    }
+    int probeCount = workload.getProbes().size();
+    waiter.waitUntil(() -> workload.getProbes().size() > probeCount, () -> "no stream is created");
+    waitForAcknowledgement();
+    workload.stop();
+    environment.runFor(QUIET_PERIOD_MILLIS);
+    workload.getProbes().forEach(DataLossProbe::startAudit);
+    for (DataLossProbe probe : workload.getProbes()) {
+      waiter.waitUntil(probe::isFinished, () -> "not read to the end: " + probe);
+    }
+    cluster.getProbeTimes().checkTimes();
+  }
+
+  private void waitForAcknowledgement() {
+    long count = history.getAcknowledgedCount();
+    waiter.waitUntil(() -> history.getAcknowledgedCount() > count, () -> "no message is applied");
+  }
+
+  /** The survivor is among {@code settledIds}, because a new node may have no catalog yet. */
+  private void loseDisks(List<Integer> settledIds) {
+    List<Machine> machines =
+        new ArrayList<>(operator.getMemberIds().stream().map(cluster::getMachine).toList());
+    Collections.shuffle(machines, environment.getRandom());
+    Machine survivor =
+        machines.stream()
+            .filter(machine -> settledIds.contains(machine.getId()))
+            .findFirst()
+            .orElseThrow();
+    machines.remove(survivor);
+    int lostCount = environment.getRandom().nextInt(machines.size() / 2 + 1, machines.size() + 1);
+    faults.isolateThenWipe(survivor, machines.subList(0, lostCount), FAULT_MILLIS / 2);
+  }
+
+  private void recover() {
+    long startNanos = environment.getNowNanos();
+    while (true) {
+      long sinceNanos = environment.getNowNanos();
+      waiter.waitUntil(
+          () -> operator.hasSettledSince(startNanos) || findLoss(sinceNanos) != null,
+          () -> "the cluster neither settles nor reports a loss");
+      if (operator.hasSettledSince(startNanos)) {
+        history.onRecovered(environment.getNowNanos());
+        return;
+      }
+      environment.runFor(WAIT_CHECK_MILLIS);
+      Blocker loss = findLoss(environment.getNowNanos() - Environment.toNanos(1_000));
+      if (loss != null) {
+        acceptLoss(loss.command());
+      }
+      Invariant.PROGRESS.require(
+          environment.getNowNanos() - startNanos < Environment.toNanos(120_000),
+          "the printed command does not end the wait: %s",
+          operator);
+    }
+  }
+
+  private @Nullable Blocker findLoss(long sinceNanos) {
+    ClusterStatus status = operator.findStatusSince(sinceNanos);
+    return status == null || !status.members().stream().allMatch(ClusterStatus.Member::isUp)
+        ? null
+        : status.blockers().stream().filter(Blocker::needsAcceptedLoss).findFirst().orElse(null);
+  }
+
+  private void acceptLoss(String command) {
+    environment.addTrace(command);
+    List<Integer> nodeIds =
+        Pattern.compile(" ")
+            .splitAsStream(command)
+            .filter(word -> word.matches("\\d+"))
+            .map(Integer::valueOf)
+            .toList();
+    history.onLossAccepted();
+    operator.onLossAccepted();
+    cluster.getCommits().allowLoss();
+    isCommandPending = true;
+    client.callUntilSuccess(
+        Frames.NO_GROUP, new ProceedWithout(nodeIds, true), _ -> isCommandPending = false);
+    waiter.waitUntil(() -> !isCommandPending, () -> "no answer to " + command);
+  }
+
+  private void waitUntilSettled() {
+    long startNanos = environment.getNowNanos();
+    waiter.waitUntil(
+        () -> operator.hasSettledSince(startNanos), () -> "the cluster has not settled");
+  }
+}
