@@ -11,8 +11,12 @@ public final class GuestBinaries {
 
   /** Returns a module that {@code bench/build-guests.sh} builds, such as {@code zipf}. */
   public static byte[] readBenchmarkGuest(String name) {
-    String path = name + ".wasm";
-    try (InputStream stream = GuestBinaries.class.getResourceAsStream(path)) {
+    return readResource(GuestBinaries.class, name + ".wasm");
+  }
+
+  /** Returns the resource at {@code path}, relative to the package of {@code owner}. */
+  public static byte[] readResource(Class<?> owner, String path) {
+    try (InputStream stream = owner.getResourceAsStream(path)) {
       return Objects.requireNonNull(stream, () -> path + " is not on the class path")
           .readAllBytes();
     } catch (IOException e) {

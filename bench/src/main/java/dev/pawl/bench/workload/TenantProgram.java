@@ -1,5 +1,7 @@
 package dev.pawl.bench.workload;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -9,7 +11,7 @@ import java.util.stream.Stream;
  * A random sequence of invertible 64-bit operations, which makes each tenant's module differ in
  * code. It becomes the body of {@code mix_for_tenant}, the last function of a fleet guest.
  */
-final class TenantProgram {
+public final class TenantProgram {
   private static final int MIN_STEP_COUNT = 8;
   private static final int MAX_STEP_COUNT = 16;
 
@@ -40,7 +42,7 @@ final class TenantProgram {
 
   private final List<Step> steps;
 
-  TenantProgram(long seed) {
+  public TenantProgram(long seed) {
     var random = new SplittableRandom(seed);
     Operation[] operations = Operation.values();
     steps =
@@ -67,8 +69,13 @@ final class TenantProgram {
     return value;
   }
 
+  /** Returns a line for each step, such as {@code ROTATE 17}. */
+  public String describeSteps() {
+    return steps.stream().map(step -> step.operation + " " + step.operand).collect(joining("\n"));
+  }
+
   /** Returns {@code template} with this program as the body of its last function. */
-  byte[] linkInto(byte[] template) {
+  public byte[] linkInto(byte[] template) {
     var reader = new Leb128Reader(template);
     while (template[reader.position++] != CODE_SECTION_ID) {
       reader.skipSized();

@@ -1,0 +1,3 @@
+module tenantrules
+
+go 1.24

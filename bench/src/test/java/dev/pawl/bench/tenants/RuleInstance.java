@@ -1,0 +1,115 @@
+package dev.pawl.bench.tenants;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestHost;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.Trap;
+import java.util.Arrays;
+
+/** One instance of a rule in the sandbox, with a host that only copies bytes. */
+final class RuleInstance implements GuestHost {
+  private static final long FUEL_LIMIT = 100_000_000;
+  private static final byte[] KEY = "v000000001".getBytes(US_ASCII);
+
+  private final GuestModule module;
+  private byte[] input = new byte[0];
+  private byte[] state = new byte[0];
+  private int stateSize;
+  private int outputCount;
+
+  RuleInstance(GuestModule module) {
+    this.module = module;
+  }
+
+  /** Runs {@code on_message}, throws its trap, and returns its fuel. */
+  long runCallback(GuestExecutor executor, byte[] payload) {
+    input = payload;
+    outputCount = 0;
+    Trap trap = executor.run(module, Callback.MESSAGE, 0, FUEL_LIMIT, this);
+    if (trap != null) {
+      throw trap;
+    }
+    return executor.getFuelUsed();
+  }
+
+  /** Returns the number of outputs of the last callback. */
+  int getOutputCount() {
+    return outputCount;
+  }
+
+  @Override
+  public int getInputSize() {
+    return input.length;
+  }
+
+  @Override
+  public void readInput(byte[] memory, int destination, int offset, int length) {
+    System.arraycopy(input, offset, memory, destination, length);
+  }
+
+  @Override
+  public int readKey(byte[] memory, int destination, int capacity) {
+    int length = Math.min(capacity, KEY.length);
+    System.arraycopy(KEY, 0, memory, destination, length);
+    return length;
+  }
+
+  @Override
+  public int getStateSize() {
+    return stateSize;
+  }
+
+  /** Leaves added bytes undefined, because every rule then writes its whole state. */
+  @Override
+  public void resizeState(int size) {
+    if (size > state.length) {
+      state = Arrays.copyOf(state, size);
+    }
+    stateSize = size;
+  }
+
+  @Override
+  public void readState(byte[] memory, int destination, int offset, int length) {
+    System.arraycopy(state, offset, memory, destination, length);
+  }
+
+  @Override
+  public void writeState(int offset, byte[] memory, int source, int length) {
+    System.arraycopy(memory, source, state, offset, length);
+  }
+
+  @Override
+  public void emit(byte[] memory, int source, int length) {
+    outputCount++;
+  }
+
+  @Override
+  public void send(
+      byte[] memory, int stream, int streamLength, int key, int keyLength, int source, int length) {
+    throw new Trap("no rule sends");
+  }
+
+  @Override
+  public long getNowMillis() {
+    return 0;
+  }
+
+  @Override
+  public long nextRandom() {
+    return 0;
+  }
+
+  @Override
+  public void setTimer(int id, long deadlineMillis) {
+    throw new Trap("no rule sets a timer");
+  }
+
+  @Override
+  public void cancelTimer(int id) {}
+
+  @Override
+  public void log(byte[] memory, int source, int length) {}
+}
