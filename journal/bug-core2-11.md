@@ -6,4 +6,4 @@
 - **Tried and failed:** In 6444c560, an erasure expired the key's ranges, so that those sequences got `SEQUENCE_EXPIRED`. That also refused a true retry of an applied message, which breaks ERA-4, and the audit reported it.
   The change was reverted. Clearing the ranges would let a retry bring erased data back.
 - **Limit:** A retry and a restarted counter can send the same bytes, and need different answers.
-- **Test:** `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure`, expected to fail.
+- **Test:** `AdministrationApiTest.afterAnErasureARetryIsADuplicateAndAHigherEpochApplies`. Without `sequence_epoch`, the restarted counter is still a duplicate.

@@ -90,7 +90,7 @@ uses no turn, or clients with short timeouts would keep the queue full. An idle 
 **Cost.** In series D, all streams were open within 5 s before, and just over 10 s with pacing. Requests with `follow=false` share the rate, 250 a second on two cores and 240 partitions. About 80 lines were added, and 75 of tests.
 What remains falls mostly in the first three seconds, while the connections are accepted, and was not traced.
 
-**Tests.** Each test of `StartPacerTest` failed with its planted bug: a rate that ignores the cores, no lock per tenant, and no check of the connection. No test fails if the endpoint omits the pacer.
+**Tests.** Each test of `StartPacerTest` failed with its planted bug: a rate that ignores the cores, no lock per tenant, and no check of the connection. `PacedStartsTest` fails if the endpoint omits the pacer.
 
 ## `availability/08`
 

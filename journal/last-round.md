@@ -66,7 +66,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients10/03](bug-clients10-03.md) | fixed | `SourcePositionsTest`, `RestoredBrokerTest`, `ReusedOffsetTest` |
 | [core2/07](bug-core2-07.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `FailoverTest.groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode`, `FailoverTest.groupResumesAfterItsLeaderRebootsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-core2-10.md) (D23) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` |
-| [core2/11](bug-core2-11.md) (D7) | fixed in 0.3.0, see [reused sequences](reused-sequences.md) | `AdministrationApiTest.afterAnErasureARetryIsADuplicateAndAHigherEpochApplies`, `SequenceReuseTest` |
+| [core2/11](bug-core2-11.md) (D7) | fixed in 0.3.0 for senders of `sequence_epoch`, and the contract for others; see [reused sequences](reused-sequences.md) | `AdministrationApiTest.afterAnErasureARetryIsADuplicateAndAHigherEpochApplies`, `SequenceReuseTest` |
 | [core8/01](bug-core8-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyTest.moveGetsTheInputsOfSourcesThatAreSilentForOverAMinute`, `HistoryCopyWaitTest.outagesOfEachReplicaInTurnLoseNoInput` |
 | [core8/06](bug-core8-04.md) | partly fixed | `HistoryCopyTest.diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers`, `HistoryCopyTest.snapshotForAReplacedDiskWaitsForASlowFlush`, `HistoryCopyTest.replacedDiskThatARestartedLeaderNeedsToCommitGetsTheInputsOfADemotedPeer` (fails) |
 | [core8/07](bug-core8-07.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `RolloutTest.timerOfARefusedKeyWaitsForItsMessages`, `SilenceAlertPropertyTest` |
@@ -134,7 +134,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [W2](bug-D4.md) | no bug: outside the failure model | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneContinueFromTheOldDisks` |
 | [W3](bug-D4.md) | no bug: outside the failure model | `RestartLimitsTest.plainOverrideContinuesFromIntactDisks`, `RestartLimitsTest.plainOverrideContinuesFromACopyOfADiskThatIsTooRecentForItsMarks` |
 | [X6](bug-X6.md) | not reached | `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne` (fails) (slower, not starved; [measured](isolation-latency.md), with no single cause) |
-| [stream-starts](isolation-latency.md) | not reached | `StartPacerTest` covers the pacing. The limit of 250 ms depends on timing, and has no test |
+| [uncharged-loops](memory-accounts.md#uncharged-heap-of-many-loops) | not reached | `SoakTest.accountsCoverTheHeapOfNodesWithManyLoops` (fails in some runs) |
+| [stream-starts](isolation-latency.md) | not reached | `StartPacerTest` and `PacedStartsTest` cover the pacing. The limit of 250 ms depends on timing, and has no test |
 | [admin3/01](bug-admin3-01.md) | fixed | `OutputConsumerTest.unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn` |
 | [admin3/02](bug-admin3-02.md) | fixed | `SendFilesTest.lineWithASequenceDoesNotOvertakeOneWithout` |
 | [admin3/03](bug-admin3-03.md) | fixed | `AdministrationApiTest.changeIdCreatesNoRemovedStreamAndRepeatsADeletionsResult` |

@@ -61,4 +61,4 @@ The cache now takes the catalog's arrays. The highest uncharged sample of that l
 
 `SoakTest` failed in two of two full runs on a 32-core machine, with 55 to 67 MiB uncharged against a margin of 48, and passed in four of four runs that saw six processors. Its nodes took their `core-count` from the host.
 The account of executions showed the difference: 273 to 298 MiB, which is two guests' memories on each of nine loops, against 32 to 37 MiB. The objects that are uncharged have not been identified.
-The test now fixes `core-count=2`, as `HeapAccountingTest` does, so neither covers many loops. The bug is open as uncharged-loops. `verify soak` keeps the host's default, so it still checks many loops on such a machine.
+The test now runs with `core-count=2` and with 10. The bug is open as uncharged-loops, an expected failure of the second run. `verify soak` keeps the host's default, so it still checks many loops on such a machine.

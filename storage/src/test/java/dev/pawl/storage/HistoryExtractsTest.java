@@ -20,6 +20,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -294,6 +295,7 @@ class HistoryExtractsTest {
   private int checkHistory(int groupId, int ownerId) {
     node.runFor(Duration.ofMillis(300));
     long lastIndex = node.getLog(groupId).getLastIndex();
+    List<Path> files = listHistoryFiles();
     PartCollector descending = readParts(groupId, ownerId, lastIndex, -1);
     List<String> all = new PartCollector(ownerId, 1).addEntries(entriesByGroupId.get(groupId));
     int count = descending.parts.size();
@@ -302,8 +304,11 @@ class HistoryExtractsTest {
     long fromIndex = random.nextLong(entriesByGroupId.get(groupId).firstKey(), lastIndex + 1);
     for (long index : count == 0 ? List.of(fromIndex) : List.of(fromIndex, descending.partIndex)) {
       PartCollector ascending = readParts(groupId, ownerId, index, 1);
-      // The reclaimer may run between two reads, so only a later read proves that index was kept.
-      long keptIndex = readParts(groupId, ownerId, lastIndex, -1).partIndex;
+      // If the reclaimer has deleted a file since, only a later read proves that index was kept.
+      long keptIndex =
+          listHistoryFiles().containsAll(files)
+              ? descending.partIndex
+              : readParts(groupId, ownerId, lastIndex, -1).partIndex;
       if (ascending.visitedIndex > 0 || (keptIndex > 0 && index >= keptIndex)) {
         assertThat(ascending.visitedIndex).isEqualTo(lastIndex);
         assertThat(ascending.parts)
@@ -313,6 +318,12 @@ class HistoryExtractsTest {
       }
     }
     return count;
+  }
+
+  private List<Path> listHistoryFiles() {
+    return Stream.of(".wal", ".extract")
+        .flatMap(suffix -> node.listFiles("data/wal", suffix).stream())
+        .toList();
   }
 
   private PartCollector readParts(int groupId, int ownerId, long fromIndex, int step) {

@@ -103,9 +103,10 @@ class ClockJumpTest {
     setClockError(DAY_MILLIS, NODE_IDS);
     cluster.events.runFor(60_000);
 
-    // Node 3 has its time from a peer's reply, which is exact only to within the round trip.
-    assertThat(NODE_IDS)
-        .allSatisfy(nodeId -> assertThat(getErrorMillis(nodeId)).isBetween(-5L, 5L));
+    assertThat(getErrorMillis(1)).isZero();
+    assertThat(getErrorMillis(2)).isZero();
+    // Node 3 has its time from a peer's reply, in whole milliseconds. A round trip takes less.
+    assertThat(getErrorMillis(3)).isBetween(-1L, 1L);
   }
 
   @Test

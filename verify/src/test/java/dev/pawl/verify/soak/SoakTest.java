@@ -7,25 +7,34 @@ import dev.pawl.server.local.LocalClusterSpec;
 import dev.pawl.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class SoakTest {
+  private static final Pattern UNCHARGED_HEAP = Pattern.compile("of which \\d+ are not charged");
+
   private static SoakRun.Result result;
+  private static SoakRun.Result manyLoopsResult;
 
   @BeforeAll
   @Timeout(600)
-  static void runSoak(@TempDir Path directory) throws Exception {
-    // The default core-count follows the host, and uncharged heap grows with it (uncharged-loops).
+  static void runSoaks(@TempDir Path directory) throws Exception {
+    result = runSoak(directory, 2);
+    manyLoopsResult = runSoak(directory, 10);
+  }
+
+  /** The default core-count follows the host, and so would the number of loops. */
+  private static SoakRun.Result runSoak(Path directory, int coreCount) throws Exception {
     LocalClusterSpec spec =
         LocalClusterSpec.ofNodes(3)
             .withPartitionCount(SoakCommand.DEFAULT_PARTITION_COUNT)
             .withSetting("memory-mib", Integer.toString(SoakCommand.DEFAULT_MEMORY_MIB))
-            .withSetting("core-count", "2");
+            .withSetting("core-count", Integer.toString(coreCount));
     try (LocalCluster cluster = LocalCluster.startTemporary(directory, spec)) {
-      result = new SoakRun(cluster).run(1, Abuse.values().length, Duration.ofSeconds(16));
+      return new SoakRun(cluster).run(1, Abuse.values().length, Duration.ofSeconds(16));
     }
   }
 
@@ -33,6 +42,18 @@ class SoakTest {
   void hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage() {
     assertThat(result.violations()).isEmpty();
     assertThat(result.refusalCounts()).isNotEmpty();
+  }
+
+  @Test
+  void nodesWithManyLoopsHaveNoViolationButUnchargedHeap() {
+    assertThat(manyLoopsResult.violations()).allMatch(UNCHARGED_HEAP.asPredicate());
+    assertThat(manyLoopsResult.refusalCounts()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(value = "uncharged-loops", message = "are not charged", dependsOnTiming = true)
+  void accountsCoverTheHeapOfNodesWithManyLoops() {
+    assertThat(manyLoopsResult.violations()).noneMatch(UNCHARGED_HEAP.asPredicate());
   }
 
   @Test

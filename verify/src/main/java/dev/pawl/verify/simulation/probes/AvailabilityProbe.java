@@ -90,7 +90,7 @@ public final class AvailabilityProbe {
   }
 
   private void scheduleIndependentFaults(List<Machine> members, AvailabilityRules rules) {
-    scheduleStep(drawMillis(), members.getFirst()::crash);
+    scheduleStep(drawMillis(), () -> crash(members.getFirst(), rules));
     List<Outage> outages = new ArrayList<>(List.of(Outage.values()));
     for (Machine machine : members.subList(1, environment.getRandom().nextInt(2, 4))) {
       Outage outage = environment.drawElement(outages);
@@ -104,13 +104,19 @@ public final class AvailabilityProbe {
     long deathMillis = 3 * timeoutMillis + drawMillis();
     Outage outage = environment.drawElement(List.of(Outage.PAUSE, Outage.ISOLATION));
     startOutage(members.get(1), outage, deathMillis + drawMillis(), rules);
-    scheduleStep(deathMillis, members.getFirst()::crash);
+    scheduleStep(deathMillis, () -> crash(members.getFirst(), rules));
+  }
+
+  private static void crash(Machine machine, AvailabilityRules rules) {
+    rules.onFault();
+    machine.crash();
   }
 
   private void startOutage(
       Machine machine, Outage outage, long durationMillis, AvailabilityRules rules) {
     environment.addTrace("probe availability: " + outage + " of " + machine);
     NodeProcess process = Objects.requireNonNull(machine.findProcess());
+    rules.onFault();
     switch (outage) {
       case KILL -> restart(machine, false, rules);
       case REBOOT -> restart(machine, true, rules);

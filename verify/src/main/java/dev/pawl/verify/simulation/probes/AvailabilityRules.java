@@ -38,6 +38,7 @@ final class AvailabilityRules {
   private final Cluster cluster;
   private final int deadId;
   private final Set<ReplicaId> provenIds = new HashSet<>();
+  private final Set<Integer> interruptedGroupIds = new HashSet<>();
   private boolean hasPlannedStop;
 
   AvailabilityRules(Environment environment, Cluster cluster, int deadId) {
@@ -50,12 +51,31 @@ final class AvailabilityRules {
     hasPlannedStop = true;
   }
 
+  /** Records the groups whose membership is joint now, or is after one round trip. */
+  void onFault() {
+    recordJointGroups();
+    environment.schedule(getRoundTripNanos(), this::recordJointGroups);
+  }
+
+  private void recordJointGroups() {
+    cluster.getMachines().stream()
+        .flatMap(machine -> Stream.ofNullable(machine.findProcess()))
+        .flatMap(process -> process.getReplicaStatuses().stream())
+        .filter(status -> status.membership().isJoint())
+        .forEach(status -> interruptedGroupIds.add(status.groupId()));
+  }
+
+  private long getRoundTripNanos() {
+    return Environment.toNanos(MIN_ROUND_TRIP_MILLIS)
+        + 10 * cluster.getScenario().networkDelayNanos();
+  }
+
   /** A kill is proven, unless it falls within a round trip of a recovery or a change of voters. */
   void onStop(Machine machine, boolean losesPower) {
     cluster.inspectReplicas();
-    long roundTripNanos =
-        Environment.toNanos(MIN_ROUND_TRIP_MILLIS) + 10 * cluster.getScenario().networkDelayNanos();
-    boolean isQuiet = environment.getNowNanos() - cluster.getLastChangeNanos() > roundTripNanos;
+    onFault();
+    boolean isQuiet =
+        environment.getNowNanos() - cluster.getLastChangeNanos() > getRoundTripNanos();
     for (ReplicaStatus status :
         Objects.requireNonNull(machine.findProcess()).getReplicaStatuses()) {
       ReplicaId id = new ReplicaId(machine.getId(), status.groupId());
@@ -103,13 +123,12 @@ final class AvailabilityRules {
     Map<Integer, ReplicaStatus> statuses = getStatuses(groupId);
     Membership membership = getNewestMembership(groupId, statuses);
     if (membership.isJoint()) {
-      return true;
+      return interruptedGroupIds.contains(groupId)
+          && Stream.of(membership.voters(), membership.outgoingVoters())
+              .anyMatch(ids -> 2 * getNormalIds(ids, statuses).size() <= ids.size());
     }
     List<Integer> voterIds = membership.voters();
-    List<Integer> normalIds =
-        voterIds.stream()
-            .filter(id -> statuses.containsKey(id) && !statuses.get(id).isRecovering())
-            .toList();
+    List<Integer> normalIds = getNormalIds(voterIds, statuses);
     long intactCount =
         voterIds.stream()
             .filter(id -> normalIds.contains(id) || provenIds.contains(new ReplicaId(id, groupId)))
@@ -134,6 +153,13 @@ final class AvailabilityRules {
       return true;
     }
     return !mayTakeOver(groupId, membership, hasCatalog);
+  }
+
+  private static List<Integer> getNormalIds(
+      List<Integer> nodeIds, Map<Integer, ReplicaStatus> statuses) {
+    return nodeIds.stream()
+        .filter(id -> statuses.containsKey(id) && !statuses.get(id).isRecovering())
+        .toList();
   }
 
   /** Rebooted voters of the catalog ask every host of a partition, unless five members answer. */
