@@ -109,7 +109,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [J30](suspected-replication-bugs.md) | not reproduced | None |
 | [kafka4/02](bug-kafka4-02.md) (backlog-distance) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` |
 | [kafka-uncounted-range](kafka-second-review.md) | open | `SourcePositionsTest.secondReadPassesTheTransactionMarkersThatRelease020HasRead` (fails) |
-| [kafka-unsampled-reuse](kafka-second-review.md) | open | `SourcePositionsTest.reusedOffsetsAreReportedAlthoughCompactionHasRemovedEverySample` (fails) |
+| [kafka-unsampled-reuse](kafka-compacted-positions.md) | fixed in 0.3.0, but for a remainder that is proven undetectable | `SourcePositionsTest`, `RestoredBrokerTest.lossIsToldFromCompactionAlthoughEverySampleIsCompacted` |
 | [kafka6/01](bug-kafka6-01.md) | fixed | `SourcePositionsTest`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` |
 | [kafka9/03](bug-kafka9-03.md) | fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `ConnectorCommandsTest.everyStreamIsANamesakeOnceANameIsEvicted` |
 | [known/01](bug-known-01.md) | no bug: outside the failure model | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWithNoWitnessContinueAsAfterAPowerLoss` |

@@ -9,7 +9,6 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -291,15 +290,17 @@ record Checkpoint(
    *
    * @param isFirstStart whether no source is known to have run, which a mark can still refute
    */
-  Checkpoint resetTo(long offset, PartitionLog log, boolean isFirstStart) {
+  Checkpoint resetTo(long offset, PartitionLog log, ChecksumIndex index, boolean isFirstStart) {
     long newPosition = log.fetchPosition(offset);
     long newFirstOffset = offset > getOffset() ? offset : Math.min(firstOffset, offset);
     Checkpoint reset =
         moveTo(newPosition, newFirstOffset, isFirstStart && offset > 0, epochEnds)
             .withGap(delivery.gap().withRange(getSettledOffset(), offset));
-    OptionalInt validCount = samples.countValidSamples(log);
-    return (validCount.isEmpty() ? reset.withUnsettledRest() : reset)
-        .withSamples(LogPosition.NO_EPOCH, samples.keepFirst(validCount.orElse(0), newPosition));
+    return samples.compareWith(log, index) instanceof RecordSamples.Matching(int validCount)
+        ? reset.withSamples(LogPosition.NO_EPOCH, samples.keepFirst(validCount, newPosition))
+        : reset
+            .withUnsettledRest()
+            .withSamples(LogPosition.NO_EPOCH, RecordSamples.startAt(newPosition));
   }
 
   /**

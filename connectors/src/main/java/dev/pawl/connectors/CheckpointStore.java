@@ -59,6 +59,7 @@ final class CheckpointStore implements AutoCloseable {
   private final String routing;
   private final long pawlClusterId;
   private final CompactedTopic copyTopic;
+  private final ChecksumTopic checksums;
   private final Producer<byte[], byte[]> producer;
 
   /** The copies that Kafka has or is being sent. The producer's thread removes one that fails. */
@@ -80,13 +81,15 @@ final class CheckpointStore implements AutoCloseable {
     topicId = KafkaCluster.fetchTopicId(admin, topic).toString();
     // A group's name is not restricted as a topic's is. The keys separate names that collide here.
     String suffix = group.replaceAll("[^a-zA-Z0-9_-]", "-");
-    copyTopic =
-        new CompactedTopic(
-            kafka,
-            "pawl-offsets-" + suffix.substring(0, Math.min(suffix.length(), MAX_NAME_LENGTH)));
+    suffix = suffix.substring(0, Math.min(suffix.length(), MAX_NAME_LENGTH));
+    copyTopic = new CompactedTopic(kafka, "pawl-offsets-" + suffix);
     int brokerCount = KafkaCluster.await(admin.describeCluster().nodes()).size();
+    int replicaCount = Math.min(MAX_REPLICA_COUNT, brokerCount);
     copyTopic.createIfMissing(
-        admin, Math.min(MAX_REPLICA_COUNT, brokerCount), /* minInSyncReplicaCount= */ 1);
+        admin, /* partitionCount= */ 1, replicaCount, /* minInSyncReplicaCount= */ 1);
+    checksums =
+        new ChecksumTopic(
+            kafka, admin, "pawl-checksums-" + suffix, topic, group + "/" + topicId, replicaCount);
     producer = copyTopic.createProducer();
   }
 
@@ -170,6 +173,8 @@ final class CheckpointStore implements AutoCloseable {
   /** Waits for the group's commit, but not for the copies. */
   void save(Map<TopicPartition, Checkpoint> checkpoints) {
     checkTopicId();
+    checksums.checkPolicyIfDue();
+    checksums.flush();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     checkpoints.forEach(
         (partition, checkpoint) -> {
@@ -179,6 +184,10 @@ final class CheckpointStore implements AutoCloseable {
     member.commitSync(offsets);
   }
 
+  ChecksumIndex getChecksumIndex() {
+    return checksums;
+  }
+
   /** Fails if the topic has been deleted, or created again. */
   void checkTopicId() {
     checkTopicId(KafkaCluster.fetchTopicId(admin, topic).toString());
@@ -186,6 +195,7 @@ final class CheckpointStore implements AutoCloseable {
 
   @Override
   public void close() {
+    checksums.close();
     producer.close(CLOSE_TIMEOUT);
   }
 
@@ -212,7 +222,8 @@ final class CheckpointStore implements AutoCloseable {
     PartitionLog log = new PartitionLog(kafka, partition);
     long startOffset = log.fetchStartOffset();
     if (resetOffset != null) {
-      Checkpoint reset = last.resetTo(resetOffset.offset(), log, /* isFirstStart= */ copy == null);
+      Checkpoint reset =
+          last.resetTo(resetOffset.offset(), log, checksums, /* isFirstStart= */ copy == null);
       if (copy == null || resetOffset.offset() > Math.max(startOffset, reset.firstOffset())) {
         return reset;
       }
@@ -226,7 +237,7 @@ final class CheckpointStore implements AutoCloseable {
     }
     // Kafka can validate only the position that a consumer seeks, which the rewind replaces.
     if (Math.max(last.firstOffset(), startOffset) > 0 && !log.hasPosition(last.position())) {
-      last = PartitionProgress.validateCheckpoint(group, log, last, startOffset);
+      last = PartitionProgress.validateCheckpoint(group, log, checksums, last, startOffset);
     }
     // The marks and the starts decide what is a duplicate.
     return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()), log);

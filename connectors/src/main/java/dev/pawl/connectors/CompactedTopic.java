@@ -8,11 +8,15 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -25,8 +29,8 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
- * A topic of one partition that holds a connector's progress as text, by key. Unlike a group's
- * offset, a record there never expires and may exceed 4 KiB.
+ * A partition of a topic that holds a connector's progress, by key. Unlike a group's offset, a
+ * record there never expires and may exceed 4 KiB.
  */
 final class CompactedTopic {
   private static final String BARRIER_KEY = "barrier";
@@ -45,18 +49,27 @@ final class CompactedTopic {
   private final TopicPartition partition;
 
   CompactedTopic(KafkaCluster kafka, String name) {
-    this.kafka = kafka;
-    partition = new TopicPartition(name, 0);
+    this(kafka, new TopicPartition(name, 0));
   }
 
-  /** Needs no permission to create topics if the topic exists, which must then be compacted. */
-  void createIfMissing(Admin admin, int replicaCount, int minInSyncReplicaCount) {
-    if (KafkaCluster.findTopic(admin, partition.topic()).isPresent()) {
+  CompactedTopic(KafkaCluster kafka, TopicPartition partition) {
+    this.kafka = kafka;
+    this.partition = partition;
+  }
+
+  /**
+   * Returns the topic's partition count. Needs no permission to create topics if the topic exists,
+   * which must then be compacted.
+   */
+  int createIfMissing(
+      Admin admin, int partitionCount, int replicaCount, int minInSyncReplicaCount) {
+    Optional<TopicDescription> existing = KafkaCluster.findTopic(admin, partition.topic());
+    if (existing.isPresent()) {
       requireCompaction(admin);
-      return;
+      return existing.get().partitions().size();
     }
     NewTopic topic =
-        new NewTopic(partition.topic(), 1, (short) replicaCount)
+        new NewTopic(partition.topic(), partitionCount, (short) replicaCount)
             .configs(
                 Map.of(
                     TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -72,6 +85,7 @@ final class CompactedTopic {
     } catch (TopicExistsException _) {
       // Another process has created it.
     }
+    return partitionCount;
   }
 
   /** Retention would delete the progress of a connector that is stopped or idle. */
@@ -111,28 +125,30 @@ final class CompactedTopic {
     return partition;
   }
 
+  /** Returns the last committed value of each key, as text. */
+  Map<String, String> readValues() {
+    Map<String, String> valuesByKey = new HashMap<>();
+    readRecords(
+        record ->
+            valuesByKey.compute(
+                new String(record.key(), UTF_8),
+                (_, _) -> record.value() == null ? null : new String(record.value(), UTF_8)));
+    return valuesByKey;
+  }
+
   /**
-   * Returns the last committed value of each key. It reads up to a record that it writes first,
+   * Passes each committed record to {@code action}. It reads up to a record that it writes first,
    * because a deposed leader still reports its own end offset, but cannot acknowledge a write.
    */
-  Map<String, String> readValues() {
+  void readRecords(Consumer<ConsumerRecord<byte[], byte[]>> action) {
     long barrierOffset = writeBarrier();
-    Map<String, String> valuesByKey = new HashMap<>();
     if (!new PartitionLog(kafka, partition)
         .tryReadRange(
-            IsolationLevel.READ_COMMITTED,
-            0,
-            barrierOffset,
-            LogPosition.NO_EPOCH,
-            record ->
-                valuesByKey.compute(
-                    new String(record.key(), UTF_8),
-                    (_, _) -> record.value() == null ? null : new String(record.value(), UTF_8)))) {
+            IsolationLevel.READ_COMMITTED, 0, barrierOffset, LogPosition.NO_EPOCH, action)) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "cannot read Kafka partition %s up to offset %d".formatted(partition, barrierOffset));
     }
-    return valuesByKey;
   }
 
   /** A producer can wait for a deposed leader without any limit, so each attempt has a new one. */

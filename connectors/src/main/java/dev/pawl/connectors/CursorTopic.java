@@ -43,7 +43,11 @@ final class CursorTopic {
   void createIfMissing(Admin admin, String outputTopic) {
     int replicaCount =
         KafkaCluster.describeTopic(admin, outputTopic).partitions().getFirst().replicas().size();
-    topic.createIfMissing(admin, replicaCount, /* minInSyncReplicaCount= */ replicaCount / 2 + 1);
+    topic.createIfMissing(
+        admin,
+        /* partitionCount= */ 1,
+        replicaCount,
+        /* minInSyncReplicaCount= */ replicaCount / 2 + 1);
   }
 
   TopicPartition getPartition() {

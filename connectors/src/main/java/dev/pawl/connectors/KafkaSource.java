@@ -324,6 +324,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
         new PartitionProgress(
             options.name(),
             new PartitionLog(kafka, partition),
+            checkpoints.getChecksumIndex(),
             resumption,
             first -> checkpoints.saveCopy(partition, first));
     // An earlier owner may have delivered to a successor of a stream that this member knows.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a Kafka partition's leader which offsets and leader epochs its log has. Two logs that have
@@ -146,6 +148,25 @@ class PartitionLog {
     return offset < fetchStartOffset() || isCompactionEnabled() || !isTransactionMarker(offset)
         ? OptionalLong.empty()
         : OptionalLong.of(MARKER_CHECKSUM);
+  }
+
+  /**
+   * Returns the last committed record from {@code firstOffset} up to {@code endPosition}, which the
+   * log's epochs must cover. It reads ranges of growing length, backward from there.
+   */
+  Optional<ConsumerRecord<byte[], byte[]>> fetchLastRecord(long firstOffset, long endPosition) {
+    long minOffset = Math.max(firstOffset, fetchStartOffset());
+    long endOffset = LogPosition.getOffset(endPosition);
+    AtomicReference<@Nullable ConsumerRecord<byte[], byte[]>> last = new AtomicReference<>();
+    for (long length = 1024; last.get() == null && endOffset > minOffset; length *= 8) {
+      long offset = Math.max(minOffset, endOffset - length);
+      int epoch = LogPosition.getEpoch(endPosition);
+      if (!tryReadRange(IsolationLevel.READ_COMMITTED, offset, endOffset, epoch, last::set)) {
+        throw createReadError(offset);
+      }
+      endOffset = offset;
+    }
+    return Optional.ofNullable(last.get());
   }
 
   /**

@@ -7,9 +7,11 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -32,6 +34,7 @@ final class PartitionProgress {
 
   private final String group;
   private final PartitionLog log;
+  private final ChecksumIndex checksums;
   private final Consumer<Checkpoint> firstHistoryListener;
   private Checkpoint start;
   private ReadPosition readPosition;
@@ -41,6 +44,9 @@ final class PartitionProgress {
 
   /** The end of each stream's marks that Kafka has lost. The log's growth would hide that loss. */
   private final Map<Route, Long> lostMarkEndsByRoute = new HashMap<>();
+
+  /** The positions of the unverified marks whose records compaction has removed. */
+  private final Set<Long> unverifiableMarks = new HashSet<>();
 
   private final DeliveryBound deliveryBound;
   private final MarkChecksums markChecksums;
@@ -61,6 +67,9 @@ final class PartitionProgress {
   /** Whether the consumer's next records may be from another log than the last ones. */
   private boolean mayHaveOtherLog = true;
 
+  /** Whether the log was verified since the consumer's last new connection. */
+  private boolean isVerificationCurrent;
+
   /** Where a partition starts, and the check of its second read if it needs one. */
   record Resumption(Checkpoint checkpoint, @Nullable Recount recount) {}
 
@@ -68,11 +77,13 @@ final class PartitionProgress {
   PartitionProgress(
       String group,
       PartitionLog log,
+      ChecksumIndex checksums,
       Resumption resumption,
       Consumer<Checkpoint> firstHistoryListener) {
     this.firstHistoryListener = firstHistoryListener;
     this.group = group;
     this.log = log;
+    this.checksums = checksums;
     start = resumption.checkpoint();
     recount = resumption.recount();
     epochEnds = new ArrayList<>(start.epochEnds());
@@ -166,6 +177,14 @@ final class PartitionProgress {
         : isInLogOf(position, markPosition);
   }
 
+  void addUnverifiableMark(long markPosition) {
+    unverifiableMarks.add(markPosition);
+  }
+
+  boolean isUnverifiableMark(long markPosition) {
+    return unverifiableMarks.contains(markPosition);
+  }
+
   /**
    * Returns the start of a new stream, from which on no member has delivered a record under its
    * name. Call it after a commit that followed the stream's lookup.
@@ -224,6 +243,7 @@ final class PartitionProgress {
   /** Notes that the consumer has made a new connection, perhaps to a broker that has restarted. */
   void onReconnection() {
     mayHaveOtherLog = true;
+    isVerificationCurrent = false;
   }
 
   /**
@@ -241,17 +261,33 @@ final class PartitionProgress {
     }
     verifyLog();
     mayHaveOtherLog = false;
-    // No sample covers the markers and aborted records after the last one, so they are read again.
-    if (samples.getEndOffset() < LogPosition.getOffset(getReadPosition())
-        && samples.getEndOffset() >= log.fetchStartOffset()) {
-      readPosition = new ReadPosition(log, samples.getEndPosition());
-    }
+    rewindToLastSample();
     return true;
   }
 
-  /** Verifies the log after an election, which an idle partition shows in no other way. */
+  /**
+   * No sample covers the markers and aborted records after the last one, so records may be there.
+   */
+  private void rewindToLastSample() {
+    long readPositionBefore = getReadPosition();
+    long readOffset = LogPosition.getOffset(readPositionBefore);
+    long startOffset = samples.getEndOffset() < readOffset ? log.fetchStartOffset() : readOffset;
+    if (startOffset >= readOffset) {
+      return;
+    }
+    long position =
+        startOffset <= samples.getEndOffset()
+            ? samples.getEndPosition()
+            : log.fetchPosition(startOffset);
+    readPosition = new ReadPosition(log, position);
+    if (position < getSettledEnd() && getSettledEnd() <= readPositionBefore) {
+      start = start.withDelivery(start.delivery().withSettledEnd(position));
+    }
+  }
+
+  /** Verifies an idle partition too, before retention can remove the evidence of a loss. */
   void checkLeaderEpoch(int epoch) {
-    if (!hasVerifiedLog || epoch != leaderEpoch) {
+    if (!isVerificationCurrent || epoch != leaderEpoch) {
       verifyLog();
       leaderEpoch = Math.max(leaderEpoch, epoch);
     }
@@ -263,7 +299,7 @@ final class PartitionProgress {
       checkExpiredLog();
     }
     addSample();
-    if (countValidSamples(group, log, samples) < samples.samples().size()) {
+    if (countValidSamples(group, log, checksums, samples) < samples.samples().size()) {
       throw new RestartRequiredException("Kafka has truncated the partition");
     }
     if (!hasVerifiedLog) {
@@ -271,6 +307,7 @@ final class PartitionProgress {
     }
     deliveryBound.resolveEarlierEnd(log);
     hasVerifiedLog = true;
+    isVerificationCurrent = true;
   }
 
   /** Kafka forgets a leader epoch with its last record, and with it any truncation. */
@@ -307,6 +344,7 @@ final class PartitionProgress {
       if (record.offset() >= sampledEndOffset) {
         unsampledCount++;
         lastUnsampledRecord = record;
+        checksums.addRecord(record);
       }
     }
     leaderEpoch = Math.max(leaderEpoch, LogPosition.getEpoch(read.endPosition()));
@@ -435,7 +473,7 @@ final class PartitionProgress {
     // A history id falls only if the source has fed a copy of this cluster's disks.
     long foreignEnd = historyId < latest.historyId() ? latest.getSettledOffset() : 0;
     Checkpoint checkpoint =
-        validateCheckpoint(group, log, latest, startOffset)
+        validateCheckpoint(group, log, checksums, latest, startOffset)
             .withGap(latest.delivery().gap().withRange(0, foreignEnd));
     OptionalLong mark =
         historyId == checkpoint.historyId() ? OptionalLong.empty() : lowestMark.get();
@@ -486,7 +524,11 @@ final class PartitionProgress {
    * retention may have dropped records after that, or if the checkpoint does not show where it is.
    */
   static Checkpoint validateCheckpoint(
-      String group, PartitionLog log, Checkpoint checkpoint, long startOffset) {
+      String group,
+      PartitionLog log,
+      ChecksumIndex checksums,
+      Checkpoint checkpoint,
+      long startOffset) {
     if (checkpoint.getOffset() < startOffset) {
       throw createExpiryError(group, log.getPartition(), checkpoint.getOffset(), startOffset);
     }
@@ -501,17 +543,28 @@ final class PartitionProgress {
           LogPosition.getOffset(position));
     }
     Checkpoint shared = checkpoint.withPosition(position);
-    int validCount = countValidSamples(group, log, checkpoint.samples());
+    int validCount = countValidSamples(group, log, checksums, checkpoint.samples());
     return validCount == checkpoint.samples().samples().size()
         ? shared
         : shared.rewindToSample(validCount, startOffset, log);
   }
 
-  private static int countValidSamples(String group, PartitionLog log, RecordSamples samples) {
-    long endPosition = samples.getEndPosition();
-    return samples
-        .countValidSamples(log)
-        .orElseThrow(() -> createReusedOffsetsError(group, log.getPartition(), endPosition));
+  private static int countValidSamples(
+      String group, PartitionLog log, ChecksumIndex checksums, RecordSamples samples) {
+    return switch (samples.compareWith(log, checksums)) {
+      case RecordSamples.Matching(int validCount) -> validCount;
+      case RecordSamples.Different() ->
+          throw createReusedOffsetsError(group, log.getPartition(), samples.getEndPosition());
+      case RecordSamples.Unverifiable(long offset) ->
+          throw new PawlException(
+              ErrorCode.SOURCE_MISMATCH,
+              ("Kafka partition %s may have lost records without a new leader epoch: the source has"
+                      + " no matching checksum of the record at offset %d, and compaction has removed"
+                      + " the later ones that it read. If Kafka was restored or has lost data, follow"
+                      + " \"Reused offsets\" in docs/kafka.md; if not, declare that by resetting that"
+                      + " partition's offset of group '%s' to its current value")
+                  .formatted(log.getPartition(), offset, group));
+    };
   }
 
   /** Finds the latest epoch that both logs have, as a Kafka follower does before it truncates. */

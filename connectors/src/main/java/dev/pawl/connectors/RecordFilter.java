@@ -2,8 +2,10 @@ package dev.pawl.connectors;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A mark proves that an earlier record was applied only if the log still has the mark's record.
  * One mark says nothing about another, which may be from a log that Kafka has lost. So until each
  * mark that has skipped a record is verified by its checksum, the checkpoint must stay at {@link
- * #getUnverifiedPosition}.
+ * #getUnverifiedPosition}. If compaction has removed the mark's record, the records that it has
+ * skipped are read again, and become dead letters.
  */
 final class RecordFilter {
   sealed interface Decision {}
@@ -84,6 +87,11 @@ final class RecordFilter {
       if (!progress.isCoveredByMark(pending.position, markPosition)) {
         return rejectAfterTruncation(markPosition);
       } else if (pending.position >= progress.getVerifiedEnd()) {
+        if (pending.position < markPosition && progress.isUnverifiableMark(markPosition)) {
+          return new Reject(
+              "OUTCOME_UNKNOWN: Pawl has applied this record unless Kafka has reused its offset, and compaction has removed the record at offset %d, which would show that"
+                  .formatted(LogPosition.getOffset(markPosition)));
+        }
         firstSkippedByMark.putIfAbsent(markPosition, pending.position);
         if (pending.position == markPosition) {
           verifyMark(
@@ -104,7 +112,10 @@ final class RecordFilter {
             .formatted(route));
   }
 
-  /** Call it once the stream has got all its records before {@code position}. */
+  /**
+   * Call it once the stream has got all its records before {@code position}. After a failure, a new
+   * filter must get the records from {@link #getUnverifiedPosition} on.
+   */
   void verifyMarksBefore(long position) {
     if (hasPassedMarks()) {
       return;
@@ -117,16 +128,26 @@ final class RecordFilter {
       }
       verifyMark(markPosition, () -> log.fetchChecksum(markPosition));
     }
+    if (!firstSkippedByMark.headMap(position).isEmpty()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "compaction has removed the record of a mark, so the records from offset %d on are read again"
+              .formatted(LogPosition.getOffset(getUnverifiedPosition())));
+    }
     checksumsByPosition.headMap(position).clear();
   }
 
   private void verifyMark(long markPosition, Supplier<OptionalLong> recordChecksum) {
     MarkChecksums checksums = progress.getMarkChecksums();
     int marked = requireNonNull(checksumsByPosition.get(markPosition));
-    OptionalLong actual =
-        checksums.hasContent(marked) ? recordChecksum.get() : OptionalLong.empty();
-    if (actual.isPresent() && checksums.toMarkChecksum(actual.getAsLong()) != marked) {
-      throw progress.createReusedOffsetsError(markPosition + 1);
+    if (checksums.hasContent(marked)) {
+      OptionalLong actual = recordChecksum.get();
+      if (actual.isEmpty()) {
+        progress.addUnverifiableMark(markPosition);
+        return;
+      } else if (checksums.toMarkChecksum(actual.getAsLong()) != marked) {
+        throw progress.createReusedOffsetsError(markPosition + 1);
+      }
     }
     firstSkippedByMark.remove(markPosition);
   }

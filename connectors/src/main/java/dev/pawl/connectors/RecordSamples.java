@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,9 +21,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 record RecordSamples(List<Sample> samples) {
   /** Keeps a checkpoint below Kafka's default limit of 4 KiB on an offset's metadata. */
   private static final int MAX_SAMPLE_COUNT = 32;
-
-  /** Bounds the requests of one verification, since Kafka may have removed every sampled record. */
-  static final int MAX_READ_COUNT = 4;
 
   private static final long UNKNOWN = -1;
 
@@ -41,7 +38,25 @@ record RecordSamples(List<Sample> samples) {
     boolean hasRecordCount() {
       return recordCount != UNKNOWN;
     }
+
+    private Comparison compareChecksum(long actualChecksum, int validCount) {
+      return actualChecksum == checksum ? new Matching(validCount) : new Different();
+    }
   }
+
+  /** The result of {@link #compareWith}. */
+  sealed interface Comparison {}
+
+  /** The first {@code validCount} samples describe the log, whose epochs have lost the others. */
+  record Matching(int validCount) implements Comparison {}
+
+  /** The log has other records than were read, in the same leader epoch. */
+  record Different() implements Comparison {}
+
+  /**
+   * Compaction has removed the samples after {@code offset}, whose record has no known checksum.
+   */
+  record Unverifiable(long offset) implements Comparison {}
 
   /** Returns the samples of a log of which nothing before {@code position} is known. */
   static RecordSamples startAt(long position) {
@@ -101,13 +116,13 @@ record RecordSamples(List<Sample> samples) {
   }
 
   /**
-   * Compares the last sample that the leader epochs of {@code log} still cover with its record.
-   * Returns the number of samples that still describe the log, or none if its content differs.
+   * Compares the last record that was read, that {@code log} retains, and that its leader epochs
+   * still cover. A log loses only its end, so that record proves all earlier ones, and no earlier
+   * one proves it.
    */
-  OptionalInt countValidSamples(PartitionLog log) {
+  Comparison compareWith(PartitionLog log, ChecksumIndex checksums) {
     int validCount = samples.size();
-    int missingCount = 0;
-    for (int index = samples.size() - 1; index >= 0 && missingCount < MAX_READ_COUNT; index--) {
+    for (int index = samples.size() - 1; index >= 0; index--) {
       Sample sample = samples.get(index);
       long end = sample.endPosition();
       int epoch = LogPosition.getEpoch(end);
@@ -115,20 +130,48 @@ record RecordSamples(List<Sample> samples) {
         validCount = log.hasPosition(end) ? validCount : index;
       } else if (log.fetchEpochEnd(epoch) < end) {
         if (log.hasLostInCurrentEpoch(end)) {
-          return OptionalInt.empty();
+          return new Different();
         }
         validCount = index;
       } else if (sample.checksum() != UNKNOWN) {
         OptionalLong checksum = log.fetchChecksum(end - 1);
         if (checksum.isPresent()) {
-          return checksum.getAsLong() == sample.checksum()
-              ? OptionalInt.of(validCount)
-              : OptionalInt.empty();
+          return sample.compareChecksum(checksum.getAsLong(), validCount);
         }
-        missingCount++;
+        int firstIndex = findUncountedIndex(index);
+        Optional<ConsumerRecord<byte[], byte[]>> last =
+            log.fetchLastRecord(samples.get(firstIndex).getEndOffset(), end);
+        if (last.isPresent()) {
+          return compareRecord(last.get(), log, checksums, validCount);
+        }
+        index = Math.min(index, firstIndex + 1);
       }
     }
-    return OptionalInt.of(validCount);
+    return new Matching(validCount);
+  }
+
+  /** Returns the last sample up to {@code index} whose range no source of this release has read. */
+  private int findUncountedIndex(int index) {
+    int result = index;
+    while (result > 0 && samples.get(result).hasRecordCount()) {
+      result--;
+    }
+    return result;
+  }
+
+  private Comparison compareRecord(
+      ConsumerRecord<byte[], byte[]> record,
+      PartitionLog log,
+      ChecksumIndex checksums,
+      int validCount) {
+    for (Sample sample : samples) {
+      if (sample.endPosition() == LogPosition.of(record) + 1 && sample.checksum() != UNKNOWN) {
+        return sample.compareChecksum(computeChecksum(record), validCount);
+      }
+    }
+    return checksums.wasRead(record, log)
+        ? new Matching(validCount)
+        : new Unverifiable(record.offset());
   }
 
   /** Returns the first {@code count} samples, for a read from {@code position}. */

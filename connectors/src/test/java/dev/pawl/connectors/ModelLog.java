@@ -2,15 +2,18 @@ package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -29,6 +32,7 @@ final class ModelLog {
   long startOffset;
   long endOffset;
   boolean isCompacted;
+  IntUnaryOperator keysById = id -> id;
   private int lastId;
 
   static int getId(ConsumerRecord<byte[], byte[]> record) {
@@ -56,7 +60,7 @@ final class ModelLog {
               TimestampType.CREATE_TIME,
               0,
               0,
-              value,
+              Integer.toString(keysById.applyAsInt(lastId)).getBytes(UTF_8),
               value,
               new RecordHeaders(),
               Optional.of(getEpoch())));
@@ -66,6 +70,15 @@ final class ModelLog {
   /** Takes an offset, as the end of a transaction does. */
   void appendMarker() {
     markerOffsets.add(endOffset++);
+  }
+
+  /** Returns the records that a cleaner removes which stops at {@code offset}. */
+  List<Long> findSupersededOffsets(long offset) {
+    Set<String> keys = new HashSet<>();
+    return recordsByOffset.headMap(offset, false).descendingMap().values().stream()
+        .filter(record -> !keys.add(new String(record.key(), UTF_8)))
+        .map(ConsumerRecord::offset)
+        .toList();
   }
 
   void truncate(long offset) {

@@ -1,7 +1,9 @@
 package dev.pawl.connectors;
 
 import dev.pawl.connectors.PartitionProgress.Resumption;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.ArrayDeque;
@@ -32,6 +34,7 @@ final class ModelMember {
             .withRouting("--model")
             .withHistoryId(0)
             .toKafkaOffset();
+    final ModelChecksumIndex checksums = new ModelChecksumIndex();
     ModelMember owner;
 
     /** That of the Pawl cluster which the next member feeds. */
@@ -116,6 +119,32 @@ final class ModelMember {
     if ((filter == null || stream.isRemoved) && (queue.isEmpty() || !tryOpen(current))) {
       return;
     }
+    try {
+      deliverQueued(maxCount, writeDeadLetter);
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      rereadFrom(filter.getUnverifiedPosition());
+    }
+  }
+
+  /** Opens the stream again, as a {@link StreamSender} does after a failure. */
+  private void rereadFrom(long position) {
+    long offset = LogPosition.getOffset(position);
+    if (offset < log.startOffset || !log.open().hasPosition(progress.getReadPosition())) {
+      throw new RestartRequiredException("the offset is out of range");
+    }
+    queue.clear();
+    log.recordsByOffset
+        .subMap(offset, LogPosition.getOffset(progress.getReadPosition()))
+        .values()
+        .forEach(record -> queue.add(new PendingRecord(record, "key")));
+    lastDelivered = null;
+    filter = null;
+  }
+
+  private void deliverQueued(int maxCount, IntConsumer writeDeadLetter) {
     for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
       PendingRecord pending = queue.getFirst();
       int partition = ModelLog.getId(pending.record) % PAWL_PARTITION_COUNT;
@@ -156,6 +185,7 @@ final class ModelMember {
   boolean tryCommit(boolean isClosing) {
     Checkpoint checkpoint = createCheckpoint(isClosing);
     if (group.owner == this) {
+      group.checksums.flush();
       group.offset = checkpoint.toKafkaOffset();
       progress.getDeliveryBound().onCommitted(checkpoint.delivery().bound());
     }
@@ -208,7 +238,7 @@ final class ModelMember {
   }
 
   private void start(Resumption resumption) {
-    progress = new PartitionProgress("model", log.open(), resumption, _ -> {});
+    progress = new PartitionProgress("model", log.open(), group.checksums, resumption, _ -> {});
     queue.clear();
     lastDelivered = null;
     filter = null;

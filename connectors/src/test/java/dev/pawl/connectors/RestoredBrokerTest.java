@@ -1,11 +1,17 @@
 package dev.pawl.connectors;
 
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -110,6 +116,51 @@ class RestoredBrokerTest extends ConnectorTestBase {
 
     waitForRounds(route, 3, 4, 5);
     assertThat(readDeadLettersOf("namesake")).isEmpty();
+  }
+
+  @Test
+  void lossIsToldFromCompactionAlthoughEverySampleIsCompacted() throws Exception {
+    Route route = createStream("compacted");
+    TopicPartition partition = new TopicPartition("compacted", 0);
+    kafka.createTopic(
+        new NewTopic("compacted", 1, (short) 1)
+            .configs(
+                Map.of(
+                    "cleanup.policy", "compact",
+                    "segment.ms", "100",
+                    "min.cleanable.dirty.ratio", "0")));
+    kafka.createSnapshot();
+    writeRecords("compacted", List.of("quiet", "busy"), "lost".getBytes(UTF_8));
+    runSourceToEnd(partition, "--stream=" + route);
+    compactBusyKey(partition);
+    runSourceToEnd(partition, "--stream=" + route);
+    long committedOffset = kafka.fetchCommittedOffset("compacted", partition);
+
+    kafka.restoreSnapshot("compacted");
+    writeRecords("compacted", List.of("quiet"), "new".getBytes(UTF_8));
+    writeRecords("compacted", nCopies(Math.toIntExact(committedOffset), "busy"), new byte[1]);
+    compactBusyKey(partition);
+
+    checkFailure(
+        startSource("compacted", "--stream=" + route),
+        "no matching checksum of the record at offset 0");
+    kafka.commitOffset("compacted", partition, new OffsetAndMetadata(committedOffset));
+    runSourceToEnd(partition, "--stream=" + route);
+  }
+
+  /** Returns once the log has only the record at offset 0 and later ones than it has now. */
+  private void compactBusyKey(TopicPartition partition) throws IOException {
+    long endOffset = kafka.fetchEndOffset(partition);
+    waitUntil(
+        "the offsets from 1 to " + endOffset + " are compacted",
+        () -> {
+          // Kafka compacts a segment only after a write has closed it.
+          writeRecords(partition.topic(), List.of("busy"), new byte[1]);
+          List<Long> offsets = new ArrayList<>();
+          kafka.readRecords(
+              List.of(partition), new HashMap<>(), record -> offsets.add(record.offset()));
+          return offsets.get(1) >= endOffset;
+        });
   }
 
   private void copyRound(TopicPartition inputs, int round) throws IOException {

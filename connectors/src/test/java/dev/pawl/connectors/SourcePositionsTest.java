@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -20,8 +21,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Runs a source on a {@link ModelLog} that loses records. Unless errors stop it, each record that
- * Kafka kept until the source could read it is applied once, or is a dead letter. No mix both
- * reuses offsets within an epoch and removes records, since that can leave no evidence.
+ * Kafka kept until the source could read it is applied once, or is a dead letter. The one exception
+ * is that of the failure model: see {@code Model.expire}.
  */
 class SourcePositionsTest {
   enum Fault {
@@ -32,7 +33,10 @@ class SourcePositionsTest {
     SNAPSHOT,
     SNAPSHOT_RESTORE,
     RETENTION,
+    /** Removes any record, of a log whose keys are unique. */
     COMPACTION,
+    /** Removes the superseded records, of a log with a few busy keys and many quiet ones. */
+    KEY_COMPACTION,
     PAWL_LOSS
   }
 
@@ -41,8 +45,14 @@ class SourcePositionsTest {
     HARMLESS(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.PAWL_LOSS)),
     /** No error is allowed, since compaction may drop unread records. */
     COMPACTED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.COMPACTION)),
+    /** No error is allowed. */
+    KEYS_COMPACTED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.KEY_COMPACTION)),
     TRUNCATED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.RETENTION)),
     REUSED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.REUSED_OFFSETS)),
+    REUSED_AND_COMPACTED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.KEY_COMPACTION)),
+    REUSED_AND_EXPIRED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.RETENTION)),
+    ROLLED_BACK_AND_COMPACTED(
+        EnumSet.of(Fault.CRASH, Fault.SNAPSHOT, Fault.SNAPSHOT_RESTORE, Fault.KEY_COMPACTION)),
     /** The group's offset is rolled back with the log, and a supervisor restarts the source. */
     ROLLED_BACK(EnumSet.of(Fault.CRASH, Fault.SNAPSHOT, Fault.SNAPSHOT_RESTORE)),
     RESTORED(EnumSet.of(Fault.CRASH, Fault.COMPACTION, Fault.RETENTION, Fault.PAWL_LOSS));
@@ -62,12 +72,18 @@ class SourcePositionsTest {
     final Group group = new Group();
     final Stream stream = new Stream(false);
     final Set<Integer> expectedIds = new HashSet<>();
+    final Set<Integer> expiredIds = new HashSet<>();
     final Set<Integer> deadLetterIds = new HashSet<>();
+
+    /** The records that were applied but not committed at a crash. */
+    final Set<Integer> uncommittedIds = new HashSet<>();
+
     final List<Fault> faults = new ArrayList<>();
 
     long highestEndOffset;
     long snapshotEndOffset;
     OffsetAndMetadata snapshotCommit = group.offset;
+    Map<String, ChecksumIndex.Entry> snapshotChecksums = Map.of();
     int errorCount;
 
     /** Null while no source runs. */
@@ -76,6 +92,10 @@ class SourcePositionsTest {
     Model(Mix mix, int seed) {
       this.mix = mix;
       random = new Random(seed);
+      if (mix.faults.contains(Fault.KEY_COMPACTION)) {
+        log.isCompacted = true;
+        log.keysById = _ -> random.nextInt(random.nextInt(4) == 0 ? 40 : 3);
+      }
     }
 
     void append(int count) {
@@ -91,7 +111,7 @@ class SourcePositionsTest {
       try {
         runMember();
       } catch (PawlException e) {
-        if (mix != Mix.ROLLED_BACK || ++errorCount > 20) {
+        if (!mix.faults.contains(Fault.SNAPSHOT_RESTORE) || ++errorCount > 20) {
           throw e;
         }
         // A routed source goes on committing while a stream's records wait.
@@ -126,7 +146,7 @@ class SourcePositionsTest {
       faults.add(fault);
       long offset = random.nextLong(log.startOffset, log.endOffset + 1);
       switch (fault) {
-        case CRASH -> member = null;
+        case CRASH -> crash();
         case ELECTION -> log.electLeader();
         case UNCLEAN_ELECTION -> {
           truncate(offset);
@@ -143,18 +163,26 @@ class SourcePositionsTest {
         case SNAPSHOT -> {
           snapshotEndOffset = log.endOffset;
           snapshotCommit = group.offset;
+          snapshotChecksums = Map.copyOf(group.checksums.storedByKey);
         }
         case SNAPSHOT_RESTORE -> {
           truncate(snapshotEndOffset);
           group.offset = snapshotCommit;
+          group.checksums.storedByKey.clear();
+          group.checksums.storedByKey.putAll(snapshotChecksums);
           append(random.nextInt(30));
         }
         case RETENTION -> {
           if (member == null) {
-            log.deleteBefore(offset);
+            expire(offset);
           }
         }
         case COMPACTION -> compact(offset);
+        case KEY_COMPACTION -> {
+          append(random.nextInt(10));
+          log.findSupersededOffsets(random.nextBoolean() ? offset : log.endOffset)
+              .forEach(it -> expectedIds.remove(ModelLog.getId(log.recordsByOffset.remove(it))));
+        }
         case PAWL_LOSS -> {
           var lost = stream.appliedByPosition.tailMap(log.open().fetchPosition(offset));
           lost.values().forEach(it -> stream.appliedIds.removeIf(id -> id == it.id()));
@@ -164,6 +192,37 @@ class SourcePositionsTest {
       }
       if (member != null) {
         member.getProgress().onReconnection();
+      }
+    }
+
+    void crash() {
+      member = null;
+      stream
+          .appliedByPosition
+          .tailMap(LogPosition.of(group.offset))
+          .values()
+          .forEach(applied -> uncommittedIds.add(applied.id()));
+      if (random.nextBoolean()) {
+        group.checksums.unflushedByKey.clear();
+      }
+    }
+
+    /**
+     * Kafka's answers show no reuse if retention has left no record at an offset that was read, and
+     * has removed none after the checkpoint.
+     */
+    void expire(long offset) {
+      boolean leavesNoEvidence =
+          mix == Mix.REUSED_AND_EXPIRED
+              && offset >= Checkpoint.parse(group.offset).samples().getEndOffset()
+              && offset <= group.offset.offset();
+      log.recordsByOffset
+          .headMap(offset)
+          .values()
+          .forEach(it -> expiredIds.add(ModelLog.getId(it)));
+      log.deleteBefore(offset);
+      if (leavesNoEvidence) {
+        expectedIds.removeAll(expiredIds);
       }
     }
 
@@ -196,7 +255,7 @@ class SourcePositionsTest {
     /** Returns false if the source has stopped with an error. */
     boolean run() {
       // Otherwise an earlier cleanup.policy has compacted it.
-      log.isCompacted = mix.faults.contains(Fault.COMPACTION) && random.nextInt(3) > 0;
+      log.isCompacted |= mix.faults.contains(Fault.COMPACTION) && random.nextInt(3) > 0;
       try {
         for (int step = 0; step < 60; step++) {
           switch (random.nextInt(8)) {
@@ -217,7 +276,6 @@ class SourcePositionsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "kafka-unsampled-reuse", message = "new records")
   void reusedOffsetsAreReportedAlthoughCompactionHasRemovedEverySample() {
     Model model = new Model(Mix.COMPACTED, 0);
     model.log.isCompacted = true;
@@ -241,6 +299,23 @@ class SourcePositionsTest {
     assertThat(model.stream.appliedIds)
         .as("new records")
         .containsAll(model.log.recordsByOffset.values().stream().map(ModelLog::getId).toList());
+  }
+
+  @Test
+  void recordAtTheOffsetOfALostMarkerIsAppliedAfterTheLastSampleHasExpired() {
+    Model model = new Model(Mix.HARMLESS, 0);
+    model.append(1);
+    model.log.appendMarker();
+    model.log.appendMarker();
+    model.runToEnd();
+    model.member = null;
+    model.truncate(2);
+    model.append(2);
+    model.log.deleteBefore(2);
+
+    model.runToEnd();
+
+    assertThat(model.stream.appliedIds).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -273,15 +348,19 @@ class SourcePositionsTest {
 
       String description = "seed %d with %s".formatted(seed, model.faults);
       assertThat(model.stream.appliedIds).as(description).doesNotHaveDuplicates();
-      if (!mix.faults.contains(Fault.UNCLEAN_ELECTION)) {
-        assertThat(model.deadLetterIds).as(description).isEmpty();
+      switch (mix) {
+        case TRUNCATED, REUSED, REUSED_AND_COMPACTED, ROLLED_BACK_AND_COMPACTED -> {}
+        case COMPACTED, KEYS_COMPACTED, RESTORED ->
+            assertThat(model.deadLetterIds).as(description).isSubsetOf(model.uncommittedIds);
+        case HARMLESS, ROLLED_BACK, REUSED_AND_EXPIRED ->
+            assertThat(model.deadLetterIds).as(description).isEmpty();
       }
       if (isComplete) {
         completedCount++;
         model.stream.appliedIds.forEach(model.expectedIds::remove);
         assertThat(model.deadLetterIds).as(description).containsAll(model.expectedIds);
       } else {
-        assertThat(mix).as(description).isNotIn(Mix.HARMLESS, Mix.COMPACTED);
+        assertThat(mix).as(description).isNotIn(Mix.HARMLESS, Mix.COMPACTED, Mix.KEYS_COMPACTED);
       }
     }
     assertThat(completedCount).isGreaterThan(200);

@@ -99,7 +99,9 @@ class StreamStartsTest {
 
     void resetOffset(long offset) {
       group.offset =
-          Checkpoint.parse(group.offset).resetTo(offset, log.open(), false).toKafkaOffset();
+          Checkpoint.parse(group.offset)
+              .resetTo(offset, log.open(), group.checksums, false)
+              .toKafkaOffset();
     }
 
     /** Returns the ids that all streams have applied. */

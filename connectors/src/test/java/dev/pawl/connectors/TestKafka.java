@@ -198,6 +198,7 @@ final class TestKafka implements AutoCloseable {
     for (String name :
         List.of(
             ".kafka_cleanshutdown",
+            "cleaner-offset-checkpoint",
             "recovery-point-offset-checkpoint",
             "replication-offset-checkpoint")) {
       Files.copy(
@@ -245,6 +246,7 @@ final class TestKafka implements AutoCloseable {
     transaction.state.log.min.isr=%7$d
     auto.create.topics.enable=false
     message.max.bytes=4194304
+    log.cleaner.backoff.ms=500
     log.cleaner.dedupe.buffer.size=4194304
     offsets.topic.num.partitions=1
     transaction.state.log.num.partitions=1
