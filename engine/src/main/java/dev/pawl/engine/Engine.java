@@ -1,15 +1,15 @@
 package dev.pawl.engine;
 
+import dev.pawl.engine.directory.ModuleProvider;
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.forwarding.ForwardSession;
-import dev.pawl.engine.forwarding.ForwardTransport;
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.ForwardTransport;
 import dev.pawl.engine.runtime.LoopServices;
-import dev.pawl.engine.runtime.ModuleProvider;
+import dev.pawl.engine.runtime.RefusalNotices;
 import dev.pawl.engine.state.memory.NodeMemory;
-import dev.pawl.engine.timers.RefusalNotices;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
@@ -121,7 +121,7 @@ public final class Engine implements StateMachine.Factory {
       return;
     }
     try {
-      if (partition != null && partition.getBackupCut().tryServe(session, frame)) {
+      if (partition != null && partition.getBackupSnapshot().tryServe(session, frame)) {
         return;
       } else if (leader != null) {
         leader.onClientFrame(session, frame);

@@ -1,6 +1,6 @@
 package dev.pawl.engine;
 
-import dev.pawl.engine.backup.BackupCut;
+import dev.pawl.engine.backup.BackupSnapshot;
 import dev.pawl.engine.intake.ProgressWatchdog;
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.log.Format1Entry;
@@ -36,7 +36,7 @@ final class Partition implements StateMachine {
   private final TimerHold timerHold;
   private final PipelineHolds pipelineHolds;
   private final ProgressWatchdog watchdog = new ProgressWatchdog();
-  private final BackupCut backupCut;
+  private final BackupSnapshot backupSnapshot;
   private final ApplyThrottle throttle;
   private long chargedTableBytes;
   private @Nullable Leader leader;
@@ -59,7 +59,7 @@ final class Partition implements StateMachine {
     applier = new RecordApplier(state, replica);
     throttle = new ApplyThrottle(state, loop);
     loop.memory().addReplicas(1);
-    backupCut = new BackupCut(id, replica, state, loop);
+    backupSnapshot = new BackupSnapshot(id, replica, state, loop);
     loggedStates = state.getInstances().getLoggedStates();
     lastSweepNanos = loop.scheduler().getNowNanos();
     lastRemovalCheckNanos = lastSweepNanos;
@@ -89,8 +89,8 @@ final class Partition implements StateMachine {
     return number == 0 ? 0 : (replica.getHistoryEpoch() << Integer.SIZE) + number;
   }
 
-  BackupCut getBackupCut() {
-    return backupCut;
+  BackupSnapshot getBackupSnapshot() {
+    return backupSnapshot;
   }
 
   @Nullable Leader getLeader() {
@@ -186,7 +186,7 @@ final class Partition implements StateMachine {
   }
 
   void startTurn(long epochMillis) {
-    backupCut.closeIfExpired();
+    backupSnapshot.closeIfExpired();
     pipelineHolds.reportDelays(leader != null, loop.scheduler().getNowNanos());
     chargeTables(state.getTableBytes() + (leader == null ? 0 : leader.getGuestLogBytes()));
     if (leader != null) {
@@ -244,7 +244,7 @@ final class Partition implements StateMachine {
     timerHold.onLeadershipGained(loop.clock().getMonotonicNanos(), loop.clock().getEpochMillis());
     leader =
         new Leader(
-            id, replica, state, applier, timerHold, pipelineHolds, watchdog, backupCut, loop);
+            id, replica, state, applier, timerHold, pipelineHolds, watchdog, backupSnapshot, loop);
   }
 
   @Override
@@ -269,7 +269,7 @@ final class Partition implements StateMachine {
   @Override
   public void collectChanges(WriteBatch batch) {
     state.collectChanges(batch);
-    backupCut.onCollecting();
+    backupSnapshot.onCollecting();
   }
 
   @Override
@@ -314,7 +314,7 @@ final class Partition implements StateMachine {
   @Override
   public void onChangesStored() {
     state.onChangesStored();
-    backupCut.onChangesStored();
+    backupSnapshot.onChangesStored();
     onStoreEvent();
     evict();
     if (!isWaitingToApply && leader == null) {
@@ -331,7 +331,7 @@ final class Partition implements StateMachine {
   @Override
   public void close() {
     closeLeader();
-    backupCut.close();
+    backupSnapshot.close();
     state.close();
     throttle.releasePermit();
     chargeTables(0);

@@ -10,6 +10,7 @@ import dev.pawl.engine.guest.SendTraps;
 import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.engine.state.Outboxes;
 import dev.pawl.engine.state.memory.NodeMemory;
+import dev.pawl.engine.state.sources.OutboxIds;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
@@ -293,7 +294,7 @@ class ForwardingTest {
 
   static byte[] encodeFrame(int partition, long previousSequence, long sequence, String script) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), ForwardFrames.MESSAGES, partition, 1);
-    long outboxId = ForwardFrames.getOutboxId(1, partition);
+    long outboxId = OutboxIds.getOutboxId(1, partition);
     MessageCursor.writeHeader(frame, NEXT_STREAM_ID, outboxId, 1, previousSequence, sequence, 0);
     return frame.writeString("d").writeString(script).toByteArray();
   }

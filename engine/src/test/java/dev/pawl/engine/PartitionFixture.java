@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.pawl.engine.forwarding.ForwardSession;
-import dev.pawl.engine.forwarding.ForwardTransport;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.ForwardTransport;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;

@@ -2,7 +2,7 @@ package dev.pawl.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.engine.runtime.ModuleProvider;
+import dev.pawl.engine.directory.ModuleProvider;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.ExecutionLevel;

@@ -240,6 +240,9 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   record HoldTimers(List<RefusalScope> scopes) implements NodeRequest<Done> {
     /** A node names a scope at most this often. */
     public static final long INTERVAL_MILLIS = 1_000;
+
+    /** The longest that one outage or refusal holds timers. */
+    public static final long MAX_HOLD_MILLIS = 10_000;
   }
 
   /**

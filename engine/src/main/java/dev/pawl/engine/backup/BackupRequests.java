@@ -33,14 +33,14 @@ public final class BackupRequests {
 
   private final LeaderContext leader;
   private final Forwarder forwarder;
-  private final BackupCut cut;
+  private final BackupSnapshot cut;
   private final List<Call> callsAwaitingCut = new ArrayList<>();
   private Phase phase = Phase.NONE;
   private long backupId;
   private Pause pause = new Pause(0);
   private long pauseDeadlineNanos;
 
-  public BackupRequests(LeaderContext leader, Forwarder forwarder, BackupCut cut) {
+  public BackupRequests(LeaderContext leader, Forwarder forwarder, BackupSnapshot cut) {
     this.leader = leader;
     this.forwarder = forwarder;
     this.cut = cut;

@@ -1,19 +1,19 @@
 package dev.pawl.engine.backup;
 
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.LeaderLog;
-import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.RestoredItems;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.sources.KeySequences;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SequenceRows;
-import dev.pawl.engine.state.sources.SourceMarks;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;
 import dev.pawl.protocol.BackupItem.SavedForward;
@@ -217,9 +217,9 @@ public final class RestoreRequests {
    * stream has had twice gives two filters the same id. The result covers what any of them does.
    */
   private void mergeMark(ActiveStream stream, SavedMark item) {
-    SourceMarks marks = leader.state().getMarks();
+    ProducerSequences marks = leader.state().getMarks();
     int slot = marks.find(stream.id(), item.sourceId());
-    if (slot == SourceMarks.NO_SLOT) {
+    if (slot == ProducerSequences.NO_SLOT) {
       appendMark(stream, item);
       return;
     }
@@ -255,7 +255,7 @@ public final class RestoreRequests {
               stream.tenant().getId(),
               stream.id(),
               item.sourceId(),
-              SourceMarks.FILTER_EPOCH);
+              ProducerSequences.FILTER_EPOCH);
     }
   }
 

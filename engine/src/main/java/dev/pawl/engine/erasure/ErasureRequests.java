@@ -1,21 +1,22 @@
 package dev.pawl.engine.erasure;
 
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.execution.GuestLogs;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.history.ReplayRequests;
 import dev.pawl.engine.intake.SequenceCheck;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.outputs.DeadLetterRequests;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.GuestLogs;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.RequestTask;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.Erasure;
 import dev.pawl.engine.state.OutboxQueue;
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.sources.SequenceRows;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
@@ -115,7 +116,7 @@ public final class ErasureRequests {
     List<byte[]> instances = new ArrayList<>();
     boolean areAllLoaded = true;
     for (int moduleId : held == null ? List.<Integer>of() : held.getModuleIds()) {
-      if (!SequenceRows.isOwnerId(moduleId)) {
+      if (!Streams.isSequenceOwnerId(moduleId)) {
         byte[] instance = leader.state().getInstances().find(moduleId, key);
         areAllLoaded &= instance != null;
         if (instance != null && Instances.exists(instance)) {

@@ -2,13 +2,16 @@ package dev.pawl.engine.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.LostVersions;
+import dev.pawl.engine.directory.UpgradePlan;
+import dev.pawl.engine.guest.Execution;
+import dev.pawl.engine.guest.ExecutionRouter;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
-import dev.pawl.engine.runtime.GuestLogs;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.instances.InstanceCache;
@@ -55,7 +58,7 @@ public final class Callbacks {
     if (instance == null) {
       return Task.Progress.BLOCKED;
     }
-    int version = getVersion(module, key, instance);
+    int version = module.getInstanceVersion(key, instance);
     int targetVersion = module.getTargetVersion(key);
     if (version == targetVersion) {
       return awaitCode(module, version);
@@ -103,7 +106,7 @@ public final class Callbacks {
     Failure refusal = progress == Task.Progress.DONE ? quotas.checkConversion(stream) : null;
     if (refusal != null) {
       byte[] instance = getPrepared(module, key);
-      int version = getVersion(module, key, instance);
+      int version = module.getInstanceVersion(key, instance);
       int targetVersion = module.getTargetVersion(key);
       if (version != targetVersion
           && getNextStep(module, targetVersion, instance) instanceof UpgradePlan.Convert) {
@@ -165,7 +168,7 @@ public final class Callbacks {
       int targetVersion = module.getTargetVersion(key);
       boolean isCurrent =
           slot != InstanceCache.NOT_LOADED
-              && getVersion(module, key, instances.get(slot)) == targetVersion;
+              && module.getInstanceVersion(key, instances.get(slot)) == targetVersion;
       Task.Progress progress =
           isCurrent ? awaitCode(module, targetVersion) : prepare(stream, module, key);
       if (progress != Task.Progress.DONE) {
@@ -189,7 +192,8 @@ public final class Callbacks {
     for (int index = 0; index < stream.modules().length; index++) {
       int slot = preparedSlots[index];
       byte[] instance = instances.get(slot);
-      execution.addStep(index, getVersion(stream.modules()[index], key, instance), slot, instance);
+      execution.addStep(
+          index, stream.modules()[index].getInstanceVersion(key, instance), slot, instance);
     }
     runner.runSlice(stream, execution);
     return execution;
@@ -209,7 +213,8 @@ public final class Callbacks {
       ActiveModule module,
       Invocation invocation,
       Consumer<Execution> onFinished) {
-    int version = getVersion(module, invocation.getKey(), getPrepared(module, invocation.getKey()));
+    int version =
+        module.getInstanceVersion(invocation.getKey(), getPrepared(module, invocation.getKey()));
     run(stream, module, version, invocation, onFinished);
   }
 
@@ -255,7 +260,7 @@ public final class Callbacks {
     }
   }
 
-  /** Logs an administrative or housekeeping change of an existing instance. */
+  /** Logs an administrative or reconciler change of an existing instance. */
   public void change(
       RecordType type, ActiveStream stream, ActiveModule module, Slice key, byte[] instance) {
     change(type, stream, module, key, instance, module.getTargetVersion(key));
@@ -271,12 +276,5 @@ public final class Callbacks {
       int version) {
     long generation = Instances.getGeneration(instance);
     leader.log().appendInstanceChange(type, stream, module.getId(), key, generation, version);
-  }
-
-  /** Returns the version that a key's instance is on, or would be created on. */
-  public static int getVersion(ActiveModule module, Slice key, byte[] instance) {
-    return Instances.exists(instance)
-        ? Instances.getModuleVersion(instance)
-        : module.getTargetVersion(key);
   }
 }

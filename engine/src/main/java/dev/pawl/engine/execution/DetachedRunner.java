@@ -1,9 +1,9 @@
 package dev.pawl.engine.execution;
 
+import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.runtime.ActiveModule;
 import dev.pawl.engine.runtime.LoopServices;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;

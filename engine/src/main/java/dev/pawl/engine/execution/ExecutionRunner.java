@@ -2,12 +2,12 @@ package dev.pawl.engine.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
-import dev.pawl.engine.runtime.GuestLogs;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.instances.InstanceCache;

@@ -2,6 +2,7 @@ package dev.pawl.engine.forwarding;
 
 import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.sources.OutboxIds;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.wire.WireWriter;
@@ -94,7 +95,7 @@ final class Delivery {
     MessageCursor.writeHeader(
             frame,
             queue.getId().destinationStreamId(),
-            ForwardFrames.getOutboxId(queue.getId().streamId(), partition),
+            OutboxIds.getOutboxId(queue.getId().streamId(), partition),
             OutboxMessage.getHopCount(message),
             inFlightCount == 0 ? Sources.NO_SEQUENCE : lastInFlightSequence,
             sequence,

@@ -1,12 +1,15 @@
 package dev.pawl.engine.forwarding;
 
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.runtime.ForwardBudget;
+import dev.pawl.engine.runtime.InFlightBytes;
 import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Outboxes;
+import dev.pawl.engine.state.sources.OutboxIds;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.wire.WireReader;
@@ -218,7 +221,7 @@ final class ForwardLink {
     long position = NO_POSITION;
     for (WireReader reader = Frames.readBody(answer); reader.hasRemaining(); ) {
       long outboxId = reader.readVarint();
-      int streamId = ForwardFrames.getStreamId(outboxId);
+      int streamId = OutboxIds.getStreamId(outboxId);
       Delivery delivery =
           deliveriesById.get(new OutboxQueue.Id(streamId, reader.readCount(), partition));
       long sequence = reader.readVarint();

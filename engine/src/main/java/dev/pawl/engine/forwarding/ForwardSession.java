@@ -1,5 +1,6 @@
 package dev.pawl.engine.forwarding;
 
+import dev.pawl.engine.runtime.ForwardTransport;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
 

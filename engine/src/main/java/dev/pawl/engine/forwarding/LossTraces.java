@@ -1,13 +1,14 @@
 package dev.pawl.engine.forwarding;
 
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.OutboxQueue;
-import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.sources.OutboxIds;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.LossReport;
 import dev.pawl.protocol.PartitionRequest.Pipeline;
@@ -31,7 +32,7 @@ public final class LossTraces {
   private final LeaderContext leader;
   private final StorageQuotas quotas;
   private final StreamDirectory directory;
-  private final SourceMarks marks;
+  private final ProducerSequences marks;
 
   public LossTraces(LeaderContext leader, StorageQuotas quotas) {
     this.leader = leader;
@@ -63,12 +64,12 @@ public final class LossTraces {
       return;
     }
     long receiptId =
-        ForwardFrames.getReceiptId(
+        OutboxIds.getReceiptId(
             queue.getId().destinationStreamId(), queue.getId().destinationPartition());
     if (marks.getForwardedSequence(streamId, receiptId) == Sources.NO_SEQUENCE
         && quotas.checkNewForwardMark(stream.tenant()) != null) {
       // The messages are applied, so they cannot be refused. Any loss now holds their stream.
-      receiptId = ForwardFrames.getReceiptId(streamId, ForwardFrames.ANY_PARTITION);
+      receiptId = OutboxIds.getReceiptId(streamId, OutboxIds.ANY_PARTITION);
     }
     if (marks.getForwardedSequence(streamId, receiptId) < position) {
       leader
@@ -90,7 +91,7 @@ public final class LossTraces {
       brokenPipelines =
           marks.listPipelines(
               (partition, position) ->
-                  partition == ForwardFrames.ANY_PARTITION
+                  partition == OutboxIds.ANY_PARTITION
                       || (!losses.get(partition - 1).isChecked()
                           && losses.get(partition - 1).isLost(position)));
     }

@@ -1,6 +1,7 @@
 package dev.pawl.engine.forwarding;
 
 import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.sources.OutboxIds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ public final class OutboxWaits {
       waitsByStreamId
           .computeIfAbsent(queueId.streamId(), (int _) -> new HashMap<>())
           .put(queueId, outboxIds);
-      return outboxIds.contains(ForwardFrames.getOutboxId(queueId.streamId(), partition));
+      return outboxIds.contains(OutboxIds.getOutboxId(queueId.streamId(), partition));
     }
     Map<OutboxQueue.Id, List<Long>> waits = waitsByStreamId.get(queueId.streamId());
     if (waits != null && waits.remove(queueId) != null && waits.isEmpty()) {
@@ -38,8 +39,8 @@ public final class OutboxWaits {
   }
 
   /** Returns the outboxes that a message waits for, if it waits for a stream's outbox here. */
-  Set<Long> listAwaited(int streamId) {
-    Set<Long> outboxIds = new TreeSet<>(List.of(ForwardFrames.getOutboxId(streamId, partition)));
+  public Set<Long> listAwaited(int streamId) {
+    Set<Long> outboxIds = new TreeSet<>(List.of(OutboxIds.getOutboxId(streamId, partition)));
     waitsByStreamId.getOrDefault(streamId, Map.of()).values().forEach(outboxIds::addAll);
     return outboxIds;
   }

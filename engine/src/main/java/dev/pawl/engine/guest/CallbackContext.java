@@ -3,6 +3,7 @@ package dev.pawl.engine.guest;
 import static dev.pawl.sandbox.api.Trap.checkRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.engine.directory.LostModule;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Invocation;

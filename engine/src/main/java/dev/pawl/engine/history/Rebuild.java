@@ -3,12 +3,12 @@ package dev.pawl.engine.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.instances.InstanceRequests;
 import dev.pawl.engine.instances.InstanceScan;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;

@@ -2,12 +2,12 @@ package dev.pawl.engine.history;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.execution.DetachedRunner;
 import dev.pawl.engine.guest.RecordedRouter;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Router;
-import dev.pawl.engine.runtime.ActiveModule;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;

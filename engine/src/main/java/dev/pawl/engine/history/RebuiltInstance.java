@@ -3,7 +3,8 @@ package dev.pawl.engine.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.engine.execution.UpgradePlan;
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.Location;
@@ -13,7 +14,6 @@ import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.SplitMix;
-import dev.pawl.engine.runtime.ActiveModule;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Instance;

@@ -1,7 +1,7 @@
 package dev.pawl.engine.history;
 
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.instances.InstanceRequests;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.RequestTask;

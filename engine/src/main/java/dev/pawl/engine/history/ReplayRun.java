@@ -2,6 +2,8 @@ package dev.pawl.engine.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.execution.DetachedRunner;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.guest.RecordedRouter;
@@ -11,8 +13,6 @@ import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;

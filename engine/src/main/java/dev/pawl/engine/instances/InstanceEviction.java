@@ -1,10 +1,10 @@
 package dev.pawl.engine.instances;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;

@@ -1,10 +1,10 @@
 package dev.pawl.engine.instances;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.engine.execution.Callbacks;
-import dev.pawl.engine.execution.UpgradePlan;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.schedule.Task;
@@ -72,7 +72,7 @@ public final class InstanceMigration {
     UpgradePlan plan = module.getUpgradePlan();
     int targetLayout = plan.getLayout(module.getTargetVersion(key));
     if (firstLayout == null) {
-      firstLayout = plan.getLayout(Callbacks.getVersion(module, key, instance));
+      firstLayout = plan.getLayout(module.getInstanceVersion(key, instance));
     }
     if (firstLayout != targetLayout) {
       Task.Progress progress = callbacks.prepareRead(stream, module, key);
@@ -89,7 +89,7 @@ public final class InstanceMigration {
 
   private void countResult(ActiveModule module, Slice key, int targetLayout) {
     byte[] instance = callbacks.getPrepared(module, key);
-    int version = Callbacks.getVersion(module, key, instance);
+    int version = module.getInstanceVersion(key, instance);
     boolean isConverted = module.getUpgradePlan().getLayout(version) == targetLayout;
     boolean hasFailed = !isConverted && Instances.getAttemptedVersion(instance) != version;
     counts =

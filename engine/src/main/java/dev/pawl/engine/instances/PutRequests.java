@@ -2,11 +2,11 @@ package dev.pawl.engine.instances;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.RequestTask;

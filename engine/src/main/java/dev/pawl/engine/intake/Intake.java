@@ -2,29 +2,26 @@ package dev.pawl.engine.intake;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.Callbacks;
-import dev.pawl.engine.execution.Execution;
-import dev.pawl.engine.execution.ExecutionRouter;
-import dev.pawl.engine.forwarding.ForwardBatch;
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.forwarding.ForwardSession;
 import dev.pawl.engine.forwarding.Forwarder;
 import dev.pawl.engine.forwarding.OutboxWaits;
+import dev.pawl.engine.guest.Execution;
+import dev.pawl.engine.guest.ExecutionRouter;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.LeaderLog;
-import dev.pawl.engine.runtime.MessageChunk;
-import dev.pawl.engine.runtime.MessageLimits;
-import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.instances.Instances;
-import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.timers.StreamOutages;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -77,7 +74,7 @@ public final class Intake {
   private final SourceCheck sourceCheck;
   private final SequenceCheck sequenceCheck;
   private final OutboxWaits outboxWaits;
-  private final SourceMarks marks;
+  private final ProducerSequences marks;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
   private final Prefetcher prefetcher;
@@ -305,7 +302,7 @@ public final class Intake {
       rejection = sourceCheck.checkMessage(message, tenant, mark);
       isDuplicate =
           rejection == null
-              && mark != SourceMarks.NO_SLOT
+              && mark != ProducerSequences.NO_SLOT
               && message.getSequence() <= marks.getSequence(mark);
       if (rejection == null && !isDuplicate && isFiltered(stream)) {
         isDuplicate = true;

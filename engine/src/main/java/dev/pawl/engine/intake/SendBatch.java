@@ -1,6 +1,5 @@
 package dev.pawl.engine.intake;
 
-import dev.pawl.engine.forwarding.ForwardBatch;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.Reply;
 import dev.pawl.protocol.ErrorCode;

@@ -1,11 +1,11 @@
 package dev.pawl.engine.intake;
 
-import dev.pawl.engine.execution.Execution;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.LeaderLog;
-import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.sources.KeySequences;

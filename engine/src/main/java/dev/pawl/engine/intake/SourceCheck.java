@@ -1,13 +1,13 @@
 package dev.pawl.engine.intake;
 
-import dev.pawl.engine.forwarding.ForwardFrames;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.schedule.Tenant;
-import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.sources.OutboxIds;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Sources;
@@ -34,7 +34,7 @@ final class SourceCheck {
 
   private final LeaderContext leader;
   private final StorageQuotas quotas;
-  private final SourceMarks marks;
+  private final ProducerSequences marks;
 
   SourceCheck(LeaderContext leader, StorageQuotas quotas) {
     this.leader = leader;
@@ -45,7 +45,7 @@ final class SourceCheck {
   /** Returns the slot of the message's mark, after opening one if the message may. */
   int findOrOpenMark(MessageCursor message, Tenant tenant) {
     int mark = marks.find(message.getStreamId(), message.getSourceId());
-    if (mark != SourceMarks.NO_SLOT
+    if (mark != ProducerSequences.NO_SLOT
         || !opensOnDemand(message)
         || quotas.checkOpen(tenant, message.getStreamId()) != null) {
       return mark;
@@ -87,7 +87,7 @@ final class SourceCheck {
   /** Returns why the message is neither the next of its source nor a duplicate, or null. */
   @Nullable Failure checkMessage(MessageCursor message, Tenant tenant, int mark) {
     boolean isNamed = Sources.isNamed(message.getSourceId());
-    if (mark == SourceMarks.NO_SLOT) {
+    if (mark == ProducerSequences.NO_SLOT) {
       if (isNamed) {
         if ((message.getEpoch() & Sources.OPEN_ON_DEMAND) == 0) {
           return NOT_OPEN;
@@ -119,7 +119,7 @@ final class SourceCheck {
    */
   @Nullable Failure checkForwarded(MessageCursor message, Tenant tenant, long markedSequence) {
     StreamDirectory directory = leader.loop().directory();
-    int sendingPartition = ForwardFrames.getPartition(message.getSourceId());
+    int sendingPartition = OutboxIds.getPartition(message.getSourceId());
     // A message that its sender has lost was delayed, so no sender awaits this answer.
     if (message.getPreviousSequence() > markedSequence
         || directory.getDefinitions().isPositionLost(sendingPartition, message.getSequence())) {
@@ -127,7 +127,7 @@ final class SourceCheck {
     } else if (markedSequence != Sources.NO_SEQUENCE) {
       return null;
     }
-    int sendingStreamId = ForwardFrames.getStreamId(message.getSourceId());
+    int sendingStreamId = OutboxIds.getStreamId(message.getSourceId());
     return directory.find(sendingStreamId) == null
         ? directory.explainMissing(sendingStreamId)
         : quotas.checkNewForwardMark(tenant);

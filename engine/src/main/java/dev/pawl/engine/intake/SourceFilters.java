@@ -1,9 +1,9 @@
 package dev.pawl.engine.intake;
 
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.StreamDirectory;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SourceGaps;
-import dev.pawl.engine.state.sources.SourceMarks;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Finds the {@link SourceFilter}s of named sources in restored streams. */
-record SourceFilters(SourceMarks marks, SourceGaps gaps, StreamDirectory directory) {
+record SourceFilters(ProducerSequences marks, SourceGaps gaps, StreamDirectory directory) {
   SourceFilters(LeaderContext leader) {
     this(leader.state().getMarks(), leader.state().getSourceGaps(), leader.loop().directory());
   }
@@ -30,7 +30,7 @@ record SourceFilters(SourceMarks marks, SourceGaps gaps, StreamDirectory directo
       int partition = Partitioner.getPartitionAmong(partitionCount, keyHash);
       long filterId = Sources.getFilterId(message.getSourceId(), partitionCount, partition);
       int slot = marks.find(streamId, filterId);
-      if (slot != SourceMarks.NO_SLOT
+      if (slot != ProducerSequences.NO_SLOT
           && message.getSequence() <= marks.getSequence(slot)
           && !SequenceGap.isInAny(gaps.listGaps(streamId, filterId), message.getSequence())) {
         return true;
@@ -45,7 +45,7 @@ record SourceFilters(SourceMarks marks, SourceGaps gaps, StreamDirectory directo
       for (int partition = 1; partition <= partitionCount; partition++) {
         long filterId = Sources.getFilterId(sourceId, partitionCount, partition);
         int slot = marks.find(streamId, filterId);
-        if (slot != SourceMarks.NO_SLOT) {
+        if (slot != ProducerSequences.NO_SLOT) {
           filters.add(
               new SourceFilter(
                   partitionCount,

@@ -2,13 +2,13 @@ package dev.pawl.engine.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.state.StreamState;
-import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SourceNames;
 import dev.pawl.engine.timers.StreamOutages;
 import dev.pawl.protocol.ErrorCode;
@@ -61,11 +61,11 @@ public final class SourceRequests {
   /** Fences the source's older producers, and answers with the mark to resume from. */
   public void openSource(Call call, ActiveStream stream, OpenSource request) {
     requireNamedSource(request.sourceId(), request.epoch());
-    SourceMarks marks = leader.state().getMarks();
+    ProducerSequences marks = leader.state().getMarks();
     int mark = findMarkWithinQuota(stream, request.sourceId());
     // Logged even if the epoch stays, so that the commit confirms this leader.
     long epoch =
-        mark == SourceMarks.NO_SLOT
+        mark == ProducerSequences.NO_SLOT
             ? request.epoch()
             : Math.max(request.epoch(), marks.getEpoch(mark));
     leader
@@ -96,13 +96,15 @@ public final class SourceRequests {
 
   public void openMarks(Call call, OpenMarks request) {
     requireNamedSource(request.sourceId(), request.epoch());
-    SourceMarks marks = leader.state().getMarks();
+    ProducerSequences marks = leader.state().getMarks();
     Definitions definitions = leader.loop().directory().getDefinitions();
     List<StreamState> streams =
         leader.state().getStreams().select(request.streamId()).stream()
             .filter(stream -> !definitions.isRestoring(stream.getId()))
             .filter(stream -> call.getPrincipal().canReach(stream.getTenantId()))
-            .filter(stream -> marks.find(stream.getId(), request.sourceId()) != SourceMarks.NO_SLOT)
+            .filter(
+                stream ->
+                    marks.find(stream.getId(), request.sourceId()) != ProducerSequences.NO_SLOT)
             .toList();
     call.reserveReply((long) STREAM_MARK_BYTES * streams.size());
     keepName(call, request.sourceId(), request.name());
@@ -151,7 +153,7 @@ public final class SourceRequests {
   }
 
   public void listSources(Call call, ActiveStream stream, long afterId) {
-    SourceMarks marks = leader.state().getMarks();
+    ProducerSequences marks = leader.state().getMarks();
     SourceNames names = leader.state().getSourceNames();
     List<ListedSource> sources =
         marks
@@ -168,7 +170,7 @@ public final class SourceRequests {
 
   /** A restore into another partition count has moved the earlier sequences into filters. */
   private long getHighestSequence(int streamId, long sourceId) {
-    SourceMarks marks = leader.state().getMarks();
+    ProducerSequences marks = leader.state().getMarks();
     return filters.listFilters(streamId, sourceId).stream()
         .mapToLong(SourceFilter::sequence)
         .reduce(marks.getSequence(marks.find(streamId, sourceId)), Math::max);
@@ -176,14 +178,14 @@ public final class SourceRequests {
 
   public void deleteSource(Call call, ActiveStream stream, DeleteSource request) {
     requireNamedSource(request.sourceId(), request.epoch());
-    SourceMarks marks = leader.state().getMarks();
+    ProducerSequences marks = leader.state().getMarks();
     int mark = marks.find(stream.id(), request.sourceId());
-    if (mark != SourceMarks.NO_SLOT && marks.getEpoch(mark) != request.epoch()) {
+    if (mark != ProducerSequences.NO_SLOT && marks.getEpoch(mark) != request.epoch()) {
       throw new PawlException(
           ErrorCode.SOURCE_FENCED, "a producer has opened the source meanwhile");
     }
     leader.log().proposeIfFull();
-    if (mark != SourceMarks.NO_SLOT) {
+    if (mark != ProducerSequences.NO_SLOT) {
       dropMark(stream, request.sourceId());
     }
     for (SourceFilter filter : filters.listFilters(stream.id(), request.sourceId())) {
@@ -207,7 +209,7 @@ public final class SourceRequests {
           ErrorCode.INVALID_ARGUMENT, "keyId " + request.keyId() + " is not an ephemeral id");
     }
     int mark = findMarkWithinQuota(stream, request.keyId());
-    if (mark != SourceMarks.NO_SLOT
+    if (mark != ProducerSequences.NO_SLOT
         && leader.state().getMarks().getSequence(mark) != request.digest()) {
       throw new PawlException(
           ErrorCode.SOURCE_MISMATCH, "the idempotency key was used for another batch");
@@ -221,14 +223,14 @@ public final class SourceRequests {
             stream.id(),
             request.keyId(),
             request.digest());
-    call.replyAfterCommit(new Claim(/* isRepeat= */ mark != SourceMarks.NO_SLOT));
+    call.replyAfterCommit(new Claim(/* isRepeat= */ mark != ProducerSequences.NO_SLOT));
   }
 
   /** Returns a source's slot, or throws if it has none and the quota allows no new source. */
   private int findMarkWithinQuota(ActiveStream stream, long sourceId) {
     int mark = leader.state().getMarks().find(stream.id(), sourceId);
     Failure refusal =
-        mark == SourceMarks.NO_SLOT ? quotas.checkOpen(stream.tenant(), stream.id()) : null;
+        mark == ProducerSequences.NO_SLOT ? quotas.checkOpen(stream.tenant(), stream.id()) : null;
     if (refusal != null) {
       holdTimers(stream);
       throw refusal.toException();

@@ -1,10 +1,11 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.backup.BackupCut;
 import dev.pawl.engine.backup.BackupRequests;
+import dev.pawl.engine.backup.BackupSnapshot;
 import dev.pawl.engine.backup.RestoreRequests;
 import dev.pawl.engine.erasure.ErasureSweeper;
 import dev.pawl.engine.execution.Callbacks;
+import dev.pawl.engine.execution.GuestLogs;
 import dev.pawl.engine.forwarding.ForwardSession;
 import dev.pawl.engine.forwarding.Forwarder;
 import dev.pawl.engine.forwarding.LossTraces;
@@ -14,7 +15,7 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.outputs.OutputReads;
 import dev.pawl.engine.outputs.Subscriptions;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.GuestLogs;
+import dev.pawl.engine.reconciler.CatalogReconciler;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.runtime.LoopServices;
@@ -53,7 +54,7 @@ public final class Leader {
   private final TimerDispatch timers;
   private final OutputReads outputs;
   private final GuestLogs logs;
-  private final Housekeeping housekeeping;
+  private final CatalogReconciler reconciler;
   private final ErasureSweeper erasureSweeper;
   private final BackupRequests backups;
   private final RestoreRequests restores;
@@ -71,7 +72,7 @@ public final class Leader {
       TimerHold timerHold,
       PipelineHolds pipelineHolds,
       ProgressWatchdog watchdog,
-      BackupCut backupCut,
+      BackupSnapshot backupSnapshot,
       LoopServices loop) {
     log = new LeaderLog(replica, state, applier, loop);
     waiting = new WaitingWork(loop.scheduler());
@@ -86,9 +87,9 @@ public final class Leader {
     intake = new Intake(context, callbacks, quotas, forwarder, outages, watchdog);
     timers = new TimerDispatch(context, timerHold, callbacks, quotas, outages);
     outputs = new OutputReads(context, subscriptions);
-    housekeeping = new Housekeeping(context, subscriptions, logs);
+    reconciler = new CatalogReconciler(context, subscriptions, logs);
     erasureSweeper = new ErasureSweeper(context);
-    backups = new BackupRequests(context, forwarder, backupCut);
+    backups = new BackupRequests(context, forwarder, backupSnapshot);
     restores = new RestoreRequests(context);
     requests =
         new RequestRouter(
@@ -99,7 +100,7 @@ public final class Leader {
             logs,
             subscriptions,
             outputs,
-            housekeeping,
+            reconciler,
             backups,
             restores,
             traces);
@@ -148,7 +149,7 @@ public final class Leader {
   public void onDefinitionsChanged() {
     // An entry's header has the revision that all its records were made with.
     log.propose();
-    housekeeping.confirmRevisions();
+    reconciler.confirmRevisions();
     waiting.wakeBlockedQueues();
   }
 
@@ -173,7 +174,7 @@ public final class Leader {
     outputs.answerReadyPolls();
     outputs.expirePolls();
     requests.endTurn();
-    housekeeping.endTurn();
+    reconciler.endTurn();
     quotas.endTurn();
     outages.pollOutages();
     erasureSweeper.endTurn();

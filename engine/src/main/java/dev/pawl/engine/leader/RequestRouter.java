@@ -2,8 +2,10 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.backup.BackupRequests;
 import dev.pawl.engine.backup.RestoreRequests;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.erasure.ErasureRequests;
 import dev.pawl.engine.execution.Callbacks;
+import dev.pawl.engine.execution.GuestLogs;
 import dev.pawl.engine.forwarding.LossTraces;
 import dev.pawl.engine.history.RebuildRequests;
 import dev.pawl.engine.history.ReplayRequests;
@@ -19,14 +21,13 @@ import dev.pawl.engine.outputs.OutputReads;
 import dev.pawl.engine.outputs.Subscriptions;
 import dev.pawl.engine.quota.QuotaLoans;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.quota.UsageRequests;
-import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.reconciler.CatalogReconciler;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.Changes;
-import dev.pawl.engine.runtime.GuestLogs;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.RequestTask;
 import dev.pawl.engine.timers.StreamOutages;
+import dev.pawl.engine.usage.UsageRequests;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
@@ -95,7 +96,7 @@ final class RequestRouter {
   private final GuestLogs logs;
   private final Subscriptions subscriptions;
   private final OutputReads outputs;
-  private final Housekeeping housekeeping;
+  private final CatalogReconciler reconciler;
   private final SourceRequests sources;
   private final UsageRequests usage;
   private final InstanceRequests instances;
@@ -119,7 +120,7 @@ final class RequestRouter {
       GuestLogs logs,
       Subscriptions subscriptions,
       OutputReads outputs,
-      Housekeeping housekeeping,
+      CatalogReconciler reconciler,
       BackupRequests backups,
       RestoreRequests restores,
       LossTraces traces) {
@@ -131,11 +132,11 @@ final class RequestRouter {
     this.logs = logs;
     this.subscriptions = subscriptions;
     this.outputs = outputs;
-    this.housekeeping = housekeeping;
+    this.reconciler = reconciler;
     sources = new SourceRequests(leader, quotas, outages);
     changes = new Changes(leader);
     loans = quotas.getLoans();
-    usage = new UsageRequests(leader, housekeeping, quotas);
+    usage = new UsageRequests(leader, reconciler, quotas);
     instances = new InstanceRequests(leader, callbacks);
     puts = new PutRequests(leader, instances, quotas);
     replays = new ReplayRequests(leader, instances);
@@ -282,7 +283,7 @@ final class RequestRouter {
       case SkipCounters request ->
           restores.skipCounters(call, request.minEpoch(), request.minTimeMillis());
       case RestoreItems request -> restores.restoreItems(call, request.items());
-      case AwaitRevision request -> housekeeping.awaitRevision(call, request.revision());
+      case AwaitRevision request -> reconciler.awaitRevision(call, request.revision());
     }
   }
 

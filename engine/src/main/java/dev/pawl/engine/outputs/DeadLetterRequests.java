@@ -2,15 +2,15 @@ package dev.pawl.engine.outputs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.execution.Callbacks;
-import dev.pawl.engine.execution.Execution;
+import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.history.ReplayRequests;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.RequestTask;
@@ -19,8 +19,8 @@ import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
 import dev.pawl.engine.state.RetainedLog;
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;

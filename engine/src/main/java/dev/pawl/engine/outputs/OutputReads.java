@@ -7,7 +7,7 @@ import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.OutputBody;
 import dev.pawl.engine.state.RetainedLog;
-import dev.pawl.engine.state.StreamState;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;

@@ -1,13 +1,13 @@
 package dev.pawl.engine.outputs;
 
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.StreamDirectory;
 import dev.pawl.engine.state.RetainedLog;
-import dev.pawl.engine.state.StreamState;
-import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;

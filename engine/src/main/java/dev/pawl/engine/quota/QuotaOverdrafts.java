@@ -1,6 +1,6 @@
 package dev.pawl.engine.quota;
 
-import dev.pawl.engine.timers.RefusalNotices;
+import dev.pawl.engine.runtime.RefusalNotices;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest;

@@ -2,22 +2,21 @@ package dev.pawl.engine.quota;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.engine.execution.Callbacks;
-import dev.pawl.engine.execution.ExecutionRouter;
-import dev.pawl.engine.forwarding.ForwardBudget;
-import dev.pawl.engine.forwarding.QueueReserves;
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.guest.ExecutionRouter;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
+import dev.pawl.engine.runtime.ForwardBudget;
 import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.QueueReserves;
 import dev.pawl.engine.schedule.Tenant;
-import dev.pawl.engine.state.StreamState;
-import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
-import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Quotas;
@@ -468,7 +467,7 @@ public final class StorageQuotas {
    */
   private @Nullable Failure checkMarkMemory(Tenant tenant, Resource kind) {
     NodeMemory memory = leader.loop().memory();
-    SourceMarks marks = leader.state().getMarks();
+    ProducerSequences marks = leader.state().getMarks();
     long maxBytes = memory.getMarkBytesPerReplica();
     long usedCount = marks.getCount();
     if (kind == Resource.FORWARD_MARKS) {
@@ -476,7 +475,7 @@ public final class StorageQuotas {
     } else {
       usedCount -= streams.getTotal().get(Resource.FORWARD_MARKS);
     }
-    int capacity = SourceMarks.getCapacity(maxBytes);
+    int capacity = ProducerSequences.getCapacity(maxBytes);
     long freeCount = capacity - usedCount;
     long heldCount = streams.getTenantUsage(tenant.getId()).get(kind);
     return heldCount < freeCount
@@ -556,7 +555,7 @@ public final class StorageQuotas {
     }
     for (ActiveModule module : stream.modules()) {
       byte[] instance = requireNonNull(leader.state().getInstances().find(module.getId(), key));
-      int version = Callbacks.getVersion(module, key, instance);
+      int version = module.getInstanceVersion(key, instance);
       Rollout rollout = module.findCountedRollout();
       // Only the last rollout has counts, so any of the stream's dead letters may be an earlier
       // one's.
@@ -583,7 +582,7 @@ public final class StorageQuotas {
   /**
    * A rollout's new version may hold no more of the dead letters' allowance than it leaves free.
    */
-  boolean areDeadLettersExcessive(Tenant tenant, ActiveModule module) {
+  public boolean areDeadLettersExcessive(Tenant tenant, ActiveModule module) {
     return exceedsFreeAllowance(tenant, getRolloutDeadLetterBytes(module));
   }
 

@@ -1,6 +1,8 @@
 package dev.pawl.engine.runtime;
 
-import dev.pawl.engine.execution.Execution;
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.protocol.CallbackCounts;
 import dev.pawl.protocol.PartitionRequest.ModuleId;

@@ -1,5 +1,6 @@
 package dev.pawl.engine.runtime;
 
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.values.PartitionLoss;

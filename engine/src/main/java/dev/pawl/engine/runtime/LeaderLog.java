@@ -2,9 +2,11 @@ package dev.pawl.engine.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.engine.execution.Execution;
-import dev.pawl.engine.execution.LostVersions;
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.LostVersions;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
@@ -15,8 +17,8 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.OutageNotes;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.PartitionRequest.ModuleId;

@@ -1,14 +1,13 @@
 package dev.pawl.engine.runtime;
 
-import dev.pawl.engine.execution.ExecutionPool;
-import dev.pawl.engine.forwarding.ForwardBudget;
-import dev.pawl.engine.forwarding.ForwardTransport;
+import dev.pawl.engine.directory.ModuleProvider;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.QueueBudget;
-import dev.pawl.engine.timers.RefusalNotices;
 import dev.pawl.protocol.node.Pool;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.sandbox.api.GuestRuntime;

@@ -1,5 +1,6 @@
 package dev.pawl.engine.runtime;
 
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.WorkQueue;

@@ -4,6 +4,7 @@ import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.RowKind.TableLoad;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;

@@ -17,6 +17,7 @@ import dev.pawl.engine.state.instances.VersionCounts;
 import dev.pawl.engine.state.instances.Wakeup;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.replication.Replica;

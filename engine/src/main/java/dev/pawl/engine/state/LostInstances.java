@@ -7,6 +7,7 @@ import dev.pawl.engine.log.EntryWriter;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.StreamDefinition;
 import java.net.URLEncoder;
 import java.util.ArrayList;

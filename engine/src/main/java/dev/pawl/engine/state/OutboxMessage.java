@@ -73,7 +73,7 @@ public final class OutboxMessage {
     return senderKey.getOffset() + senderKey.getLength();
   }
 
-  static SavedForward toBackupItem(OutboxQueue.Id queueId, byte[] message) {
+  public static SavedForward toBackupItem(OutboxQueue.Id queueId, byte[] message) {
     WireReader reader = new WireReader(message, SENDER_KEY_OFFSET, message.length);
     return new SavedForward(
         queueId.streamId(),

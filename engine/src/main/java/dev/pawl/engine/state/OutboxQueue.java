@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutboxQueue {
   /** Identifies a queue within its partition. */
   public record Id(int streamId, int destinationStreamId, int destinationPartition) {
-    static Id decode(byte[] rowKey) {
+    public static Id decode(byte[] rowKey) {
       ByteBuffer fields = ByteBuffer.wrap(rowKey).position(Table.FIELDS_OFFSET);
       return new Id(fields.getInt(), fields.getInt(), fields.getInt());
     }

@@ -7,6 +7,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.StoredQueues;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;

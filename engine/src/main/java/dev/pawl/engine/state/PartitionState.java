@@ -10,9 +10,11 @@ import dev.pawl.engine.state.memory.QueueBudget;
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.RowKind.TableLoad;
 import dev.pawl.engine.state.rows.StoredQueues;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.rows.Table;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SourceGaps;
-import dev.pawl.engine.state.sources.SourceMarks;
 import dev.pawl.engine.state.sources.SourceNames;
 import dev.pawl.protocol.node.FormatVersions;
 import dev.pawl.protocol.values.PartitionLoss;
@@ -59,7 +61,7 @@ public final class PartitionState {
   private final Erasures erasures = new Erasures();
   private final StoredQueues queues;
   private final Wakeups wakeups;
-  private final SourceMarks marks;
+  private final ProducerSequences marks;
   private final SourceNames sourceNames;
   private final SourceGaps sourceGaps = new SourceGaps();
   private final OutageNotes outageNotes = new OutageNotes(this);
@@ -107,7 +109,7 @@ public final class PartitionState {
     store = replica.getStore();
     queues = new StoredQueues(replica, queueBudget);
     wakeups = new Wakeups(streams, queues, onStoreEvent);
-    marks = new SourceMarks(hashSeed);
+    marks = new ProducerSequences(hashSeed);
     sourceNames = new SourceNames(marks);
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
     outboxes = new Outboxes(queues, erasures);
@@ -363,7 +365,7 @@ public final class PartitionState {
     return sourceGaps;
   }
 
-  public SourceMarks getMarks() {
+  public ProducerSequences getMarks() {
     return marks;
   }
 

@@ -1,7 +1,7 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.state.instances.InstanceTable;
-import dev.pawl.engine.state.sources.SourceMarks;
+import dev.pawl.engine.state.sources.ProducerSequences;
 
 /**
  * Brings a batch's source marks and instances into the CPU cache before the batch is processed.
@@ -11,7 +11,6 @@ import dev.pawl.engine.state.sources.SourceMarks;
  * has no prefetch instruction, so they read a byte of each cache line instead.
  */
 public final class Prefetcher {
-  public static final int CACHE_LINE_BYTES = 64;
 
   /** The messages of one prefetch. More would push the first ones out of the CPU cache. */
   public static final int MESSAGE_COUNT = 64;
@@ -19,7 +18,7 @@ public final class Prefetcher {
   /** Leaves room for several modules per message. Further lookups are not prefetched. */
   private static final int CAPACITY = 4 * MESSAGE_COUNT;
 
-  private final SourceMarks marks;
+  private final ProducerSequences marks;
   private final InstanceTable table;
   private final int[] markSlots = new int[CAPACITY];
   private final int[] instanceHashes = new int[CAPACITY];
@@ -38,7 +37,7 @@ public final class Prefetcher {
   /** Reads a frame or entry, whose parser would find each cache line only after the last one. */
   public void prefetchBytes(byte[] bytes, int length) {
     int sum = 0;
-    for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
+    for (int offset = 0; offset < length; offset += InstanceTable.CACHE_LINE_BYTES) {
       sum += bytes[offset];
     }
     sink = sum;

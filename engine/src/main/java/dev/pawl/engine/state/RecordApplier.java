@@ -14,8 +14,10 @@ import dev.pawl.engine.state.instances.ColdDeltas;
 import dev.pawl.engine.state.instances.InstanceTable;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
+import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SequenceRows;
-import dev.pawl.engine.state.sources.SourceMarks;
 import dev.pawl.protocol.values.SequenceGap;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.Replica;
@@ -25,7 +27,7 @@ import java.util.Arrays;
 public final class RecordApplier {
   private final PartitionState state;
   private final Streams streams;
-  private final SourceMarks marks;
+  private final ProducerSequences marks;
   private final InstanceTable table;
   private final InstanceRecordApplier instanceApplier;
   private final SequenceRows sequenceRows;
@@ -47,7 +49,7 @@ public final class RecordApplier {
     marks = state.getMarks();
     prefetcher = new Prefetcher(state);
     instanceApplier = new InstanceRecordApplier(state, replica);
-    sequenceRows = new SequenceRows(state);
+    sequenceRows = new SequenceRows(streams, state.getInstances());
     table = state.getInstances().getTable();
     Arrays.setAll(chunk, _ -> new LogRecord());
   }
@@ -218,7 +220,7 @@ public final class RecordApplier {
                 new SequenceGap(marked, record.getValue()));
       }
       case CLAIM_IDEMPOTENCY_KEY -> {
-        if (marks.find(record.getStreamId(), record.getId()) == SourceMarks.NO_SLOT) {
+        if (marks.find(record.getStreamId(), record.getId()) == ProducerSequences.NO_SLOT) {
           moveMark(record, 0);
         }
       }
@@ -232,8 +234,7 @@ public final class RecordApplier {
                   (int) record.getId(),
                   new String(record.viewEffects(entry, view).toByteArray(), UTF_8));
       case EXPIRE_SOURCES -> expireSources(record.getValue());
-      case COMMIT_CURSOR ->
-          editStream(record).cursorsBySubscriptionId.put((int) record.getId(), record.getValue());
+      case COMMIT_CURSOR -> editStream(record).setCursor((int) record.getId(), record.getValue());
       case TRIM_OUTPUTS ->
           state.getRetained().trimOutputs(editStream(record), record.getValue(), state.position);
       case REMOVE_DEAD_LETTER -> removeRetained(record, /* isDeadLetter= */ true);
@@ -318,7 +319,7 @@ public final class RecordApplier {
 
   private int findOrAddMark(int tenantId, int streamId, long sourceId) {
     int slot = marks.find(streamId, sourceId);
-    if (slot != SourceMarks.NO_SLOT) {
+    if (slot != ProducerSequences.NO_SLOT) {
       return slot;
     }
     streams.edit(tenantId, streamId).getUsage().add(Resource.SOURCES, 1);

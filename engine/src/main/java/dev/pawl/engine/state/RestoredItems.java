@@ -2,6 +2,7 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.sources.SequenceRows;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedBody;

@@ -10,11 +10,11 @@ public final class Retained implements Comparable<Retained> {
   /** What an entry costs in memory and in the store besides its body. */
   public static final int OVERHEAD_BYTES = 96;
 
-  final long sequence;
-  final int streamId;
-  final boolean isDeadLetter;
+  public final long sequence;
+  public final int streamId;
+  public final boolean isDeadLetter;
   final int bodyBytes;
-  final int moduleId;
+  public final int moduleId;
   byte @Nullable [] body;
 
   Retained(long sequence, int streamId, boolean isDeadLetter, int bodyBytes, int moduleId) {

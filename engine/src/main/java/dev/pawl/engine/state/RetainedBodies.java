@@ -65,13 +65,13 @@ public final class RetainedBodies {
     return writer.writeSized(letter.input()).writeString(letter.reason()).toByteArray();
   }
 
-  static String decodeKey(byte[] body) {
+  public static String decodeKey(byte[] body) {
     WireReader in = new WireReader(body);
     in.skip(in.readCount());
     return in.readString();
   }
 
-  static OutputBody decodeOutput(byte[] body) {
+  public static OutputBody decodeOutput(byte[] body) {
     WireReader in = new WireReader(body);
     return new OutputBody(
         in.readString(),
@@ -83,7 +83,7 @@ public final class RetainedBodies {
   }
 
   /** Returns an output's body with another original id, or with none if that is empty. */
-  static byte[] replaceOriginalId(byte[] body, String originalId) {
+  public static byte[] replaceOriginalId(byte[] body, String originalId) {
     OutputBody output = decodeOutput(body);
     byte[] fields =
         encodeOutput(
@@ -97,7 +97,7 @@ public final class RetainedBodies {
         : new WireWriter().writeRaw(fields, 0, fields.length).writeString(originalId).toByteArray();
   }
 
-  static DeadLetterBody decodeDeadLetter(byte[] body) {
+  public static DeadLetterBody decodeDeadLetter(byte[] body) {
     WireReader in = new WireReader(body);
     return new DeadLetterBody(
         in.readString(),

@@ -12,6 +12,8 @@ import dev.pawl.engine.state.memory.ResourceUsage;
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.StoredQueue;
 import dev.pawl.engine.state.rows.StoredQueues;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.replication.Replica;
@@ -126,11 +128,10 @@ public final class RetainedLog implements RowKind {
 
   /** Releases a stream's outputs up to {@code throughSequence}, in the record at a position. */
   void trimOutputs(StreamState stream, long throughSequence, long position) {
-    stream.lastTrimmedSequence = throughSequence;
-    stream.lastTrimPosition = position;
+    stream.setLastTrim(throughSequence, position);
     StreamState allStreams = streams.edit(streams.getAllStreams());
-    allStreams.lastTrimmedSequence = Math.max(allStreams.lastTrimmedSequence, throughSequence);
-    allStreams.lastTrimPosition = position;
+    allStreams.setLastTrim(
+        Math.max(allStreams.getLastTrimmedSequence(), throughSequence), position);
     deleteReleased(stream);
   }
 
@@ -160,15 +161,13 @@ public final class RetainedLog implements RowKind {
 
   @Override
   public void dropStream(StreamState stream) {
-    stream.lastDroppedSequence = lastSequence;
-    stream.isDropped = true;
+    stream.markDropped(lastSequence);
     deleteReleased(stream);
   }
 
   private void deleteReleased(StreamState stream) {
     boolean areOutputsDeleted = deleteReleased(stream, false);
-    if (deleteReleased(stream, true) && areOutputsDeleted && stream.isDropped) {
-      stream.isDropped = false;
+    if (deleteReleased(stream, true) && areOutputsDeleted && stream.isDropped()) {
       outputsByStreamId.remove(stream.getId());
       deadLettersByStreamId.remove(stream.getId());
       streams.remove(stream);

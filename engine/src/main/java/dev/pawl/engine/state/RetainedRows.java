@@ -20,15 +20,15 @@ import java.nio.ByteBuffer;
  * stream's index:    | body size | module id |
  * </pre>
  */
-final class RetainedRows {
-  static final PartitionIndex PARTITION_INDEX = new PartitionIndex();
+public final class RetainedRows {
+  public static final PartitionIndex PARTITION_INDEX = new PartitionIndex();
   static final StreamIndex OUTPUT_INDEX = new StreamIndex(Table.STREAM_OUTPUTS);
-  static final StreamIndex DEAD_LETTER_INDEX = new StreamIndex(Table.STREAM_DEAD_LETTERS);
+  public static final StreamIndex DEAD_LETTER_INDEX = new StreamIndex(Table.STREAM_DEAD_LETTERS);
 
   private RetainedRows() {}
 
   /** All entries by sequence. It writes and deletes their bodies too. */
-  static final class PartitionIndex implements StoredQueue.Layout<Retained> {
+  public static final class PartitionIndex implements StoredQueue.Layout<Retained> {
     @Override
     public byte[] createKey(Retained entry) {
       return Table.RETAINED_INDEX.createKey(entry.sequence);
@@ -71,7 +71,7 @@ final class RetainedRows {
   }
 
   /** The outputs, or the dead letters, of each stream by sequence. */
-  record StreamIndex(Table table) implements StoredQueue.Layout<Retained> {
+  public record StreamIndex(Table table) implements StoredQueue.Layout<Retained> {
     KeyRange getRange(int streamId) {
       return table.getRange(streamId);
     }

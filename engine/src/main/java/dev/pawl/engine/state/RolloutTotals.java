@@ -1,6 +1,7 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.protocol.frames.RecordCodec;

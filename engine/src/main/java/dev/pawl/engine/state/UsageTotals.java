@@ -121,7 +121,7 @@ public final class UsageTotals implements RowKind {
     return List.of(new TableLoad(Table.TOTALS, this::loadPage));
   }
 
-  static void savePage(byte[] page, List<BackupItem> items) {
+  public static void savePage(byte[] page, List<BackupItem> items) {
     for (WireReader reader = new WireReader(page); reader.hasRemaining(); ) {
       int tenantId = reader.readCount();
       items.add(

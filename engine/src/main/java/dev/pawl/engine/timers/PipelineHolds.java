@@ -1,6 +1,7 @@
 package dev.pawl.engine.timers;
 
-import dev.pawl.engine.runtime.StreamDirectory;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.runtime.RefusalNotices;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.memory.Resource;

@@ -1,11 +1,12 @@
 package dev.pawl.engine.timers;
 
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.state.OutageNotes;
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.values.StoredQuota;
@@ -29,7 +30,7 @@ public final class StreamOutages {
 
   /** A sender that retries at least this often keeps its stream's timers held. */
   private static final long REFUSAL_HOLD_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(TimerHold.MAX_HOLD_MILLIS);
+      TimeUnit.MILLISECONDS.toNanos(HoldTimers.MAX_HOLD_MILLIS);
 
   /** Refusals extend a hold in steps, because each extension is logged. */
   private static final long HOLD_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -181,7 +182,7 @@ public final class StreamOutages {
     }
     long ageMillis =
         leader.loop().clock().getEpochMillis() - TimeUnit.SECONDS.toMillis(restoreEpoch + 1);
-    return Math.abs(ageMillis) < TimerHold.MAX_HOLD_MILLIS;
+    return Math.abs(ageMillis) < HoldTimers.MAX_HOLD_MILLIS;
   }
 
   /**
@@ -224,7 +225,7 @@ public final class StreamOutages {
     Long startMillis = notes.getPartitionStartMillis();
     return !leader.replica().isHandingOver()
         && (startMillis == null
-            || leader.log().estimateTimeMillis() - startMillis < TimerHold.MAX_HOLD_MILLIS);
+            || leader.log().estimateTimeMillis() - startMillis < HoldTimers.MAX_HOLD_MILLIS);
   }
 
   private boolean isFinished(int streamId, Entry entry) {

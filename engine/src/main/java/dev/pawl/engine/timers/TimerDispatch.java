@@ -1,15 +1,15 @@
 package dev.pawl.engine.timers;
 
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.execution.Callbacks;
-import dev.pawl.engine.execution.Execution;
 import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.ActiveModule;
-import dev.pawl.engine.runtime.ActiveStream;
 import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Task;
@@ -212,7 +212,7 @@ public final class TimerDispatch {
       }
       ActiveModule module = stream == null ? null : stream.findModule(due.getModuleId());
       if (stream == null || module == null) {
-        // Housekeeping drops the wake-ups of a removed module.
+        // The reconciler drops the wake-ups of a removed module.
         return Progress.DONE;
       }
       if (due.getEarliestMillis() > throughMillis) {

@@ -1,6 +1,7 @@
 package dev.pawl.engine.timers;
 
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.time.Clock;
 import java.util.concurrent.TimeUnit;
 
@@ -19,8 +20,6 @@ import java.util.concurrent.TimeUnit;
 public final class TimerHold {
   /** The sum of the holds that one timer waits for before it may be released. */
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
-
-  public static final long MAX_HOLD_MILLIS = 10_000;
 
   /** Longer than the interval between the turns of an idle loop. */
   private static final long MIN_OUTAGE_MILLIS = 500;
@@ -52,7 +51,7 @@ public final class TimerHold {
   static long getHoldNanos(long outageMillis) {
     return outageMillis < MIN_OUTAGE_MILLIS
         ? 0
-        : TimeUnit.MILLISECONDS.toNanos(Math.min(outageMillis, MAX_HOLD_MILLIS));
+        : TimeUnit.MILLISECONDS.toNanos(Math.min(outageMillis, HoldTimers.MAX_HOLD_MILLIS));
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
-import dev.pawl.engine.forwarding.ForwardTransport;
+import dev.pawl.engine.runtime.ForwardTransport;
 import dev.pawl.replication.transport.PeerTransport;
 import java.util.List;
 import java.util.function.Consumer;

@@ -8,7 +8,7 @@ import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.validation.ModuleValidator;
 import dev.pawl.control.validation.TenantExecutor;
-import dev.pawl.engine.runtime.ModuleProvider;
+import dev.pawl.engine.directory.ModuleProvider;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pawl.control.catalog.InferredLayouts;
 import dev.pawl.control.catalog.VersionRetention;
 import dev.pawl.control.catalog.VersionRules;
-import dev.pawl.engine.execution.UpgradePlan;
+import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;

@@ -1,13 +1,13 @@
 package dev.pawl.engine.state.instances;
 
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.state.StreamState;
-import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.RowKind.TableLoad;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;

@@ -1,7 +1,5 @@
 package dev.pawl.engine.state.instances;
 
-import static dev.pawl.engine.state.Prefetcher.CACHE_LINE_BYTES;
-
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.engine.state.Prefetcher;
@@ -16,6 +14,8 @@ import java.util.function.IntPredicate;
  * sweep read only the tags of the instances that they pass. Removal and insertion move slots.
  */
 public final class InstanceTable {
+  public static final int CACHE_LINE_BYTES = 64;
+
   public static final int NO_SLOT = -1;
 
   /** The instance has changed since the last flush began. */

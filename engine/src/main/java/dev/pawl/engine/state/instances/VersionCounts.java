@@ -1,7 +1,7 @@
 package dev.pawl.engine.state.instances;
 
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;

@@ -2,12 +2,12 @@ package dev.pawl.engine.state.instances;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.engine.state.StreamState;
-import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.StoredQueue;
 import dev.pawl.engine.state.rows.StoredQueues;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
 import java.util.Comparator;
 import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -92,7 +92,7 @@ public final class Wakeups implements RowKind {
   @Override
   public void onLoaded() {
     for (StreamState stream : streams.list()) {
-      for (int moduleId : stream.moduleIds) {
+      for (int moduleId : stream.getModuleIds()) {
         if (streams.getModuleUsage(stream, moduleId).get(Resource.TIMERS) > 0) {
           restore(addModule(stream.getId(), moduleId, /* hasStoredRows= */ true));
         }

@@ -1,7 +1,6 @@
 package dev.pawl.engine.state.rows;
 
 import dev.pawl.engine.state.PartitionState;
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.util.List;

@@ -3,15 +3,14 @@ package dev.pawl.engine.state.sources;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.state.PartitionState;
-import dev.pawl.engine.state.StreamState;
-import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.InstanceCollector;
 import dev.pawl.engine.state.instances.InstanceTable;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
@@ -38,19 +37,15 @@ public final class SequenceRows {
   private final WireWriter encoded = new WireWriter();
   private final Slice digest = new Slice();
 
-  public SequenceRows(PartitionState state) {
-    streams = state.getStreams();
-    table = state.getInstances().getTable();
-    collector = state.getInstances().getCollector();
+  public SequenceRows(Streams streams, InstanceCache instances) {
+    this.streams = streams;
+    table = instances.getTable();
+    collector = instances.getCollector();
   }
 
   /** Returns the id under which a stream's rows are kept, where an instance has its module's. */
   public static int getOwnerId(int streamId) {
     return -streamId;
-  }
-
-  public static boolean isOwnerId(int moduleId) {
-    return moduleId < 0;
   }
 
   public static KeySequences decode(byte[] row, long epoch, KeySequences sequences) {

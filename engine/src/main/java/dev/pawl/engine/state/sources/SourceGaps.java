@@ -1,7 +1,7 @@
 package dev.pawl.engine.state.sources;
 
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.values.SequenceGap;

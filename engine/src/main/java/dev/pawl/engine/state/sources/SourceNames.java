@@ -1,7 +1,7 @@
 package dev.pawl.engine.state.sources;
 
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.wire.WireReader;
@@ -30,12 +30,12 @@ public final class SourceNames implements RowKind {
   private static final int CAPACITY_BYTES = 256 << 10;
   private static final int OVERHEAD_BYTES = 128;
 
-  private final SourceMarks marks;
+  private final ProducerSequences marks;
   private final Map<Long, Entry> entriesBySourceId = new LinkedHashMap<>();
   private long sizeBytes;
   private boolean isDirty;
 
-  public SourceNames(SourceMarks marks) {
+  public SourceNames(ProducerSequences marks) {
     this.marks = marks;
   }
 

@@ -1,0 +1,122 @@
+package dev.pawl.engine.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.directory.LostVersions;
+import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.HoldCut;
+import dev.pawl.protocol.PartitionRequest.ReadCut;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.replication.Replica;
+import dev.pawl.storage.SnapshotStore.SnapshotSource;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot that a partition holds for one backup, if any. Its rows are committed, so a replica
+ * serves them whether or not it still leads.
+ */
+public final class BackupSnapshot {
+  /** A backup renews its cuts more often than this, for as long as it runs. */
+  private static final long TIMEOUT_NANOS = 60_000_000_000L;
+
+  private static final int MAX_PAGE_BYTES = 3 << 20;
+
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LoopServices loop;
+  private long backupId;
+  private long deadlineNanos;
+  private @Nullable Runnable onTaken;
+  private @Nullable BackupReader reader;
+  private @Nullable SnapshotSource snapshot;
+
+  public BackupSnapshot(int partitionId, Replica replica, PartitionState state, LoopServices loop) {
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.loop = loop;
+  }
+
+  /** Replaces any earlier cut by the next flush that starts. */
+  void request(long newBackupId, Runnable onNewCutTaken) {
+    close();
+    backupId = newBackupId;
+    onTaken = onNewCutTaken;
+    renew();
+    replica.requestFlush();
+  }
+
+  public void onCollecting() {
+    if (onTaken != null) {
+      reader =
+          new BackupReader(
+              partitionId,
+              state,
+              loop.directory().getDefinitions(),
+              LostVersions.createResolver(state, loop.directory()));
+    }
+  }
+
+  public void onChangesStored() {
+    Runnable callback = onTaken;
+    if (callback != null && reader != null) {
+      onTaken = null;
+      snapshot = replica.openSnapshot();
+      callback.run();
+    }
+  }
+
+  /** Answers {@code frame} and returns true if it is a request for the cut that is held. */
+  public boolean tryServe(ClientSession session, byte[] frame) {
+    if (snapshot == null || Frames.getType(frame) != Frames.CALL) {
+      return false;
+    }
+    Request<?> request = Frames.decodeRequest(frame, session.getPrincipal()).request();
+    long requestId = Frames.getRequestId(frame);
+    Consumer<Record> reply =
+        result -> session.send(Frames.encodeReply(requestId, partitionId, result));
+    if (request instanceof ReadCut read && read.backupId() == backupId) {
+      Failure refusal = session.reserveReply(requestId, MAX_PAGE_BYTES);
+      if (refusal != null) {
+        throw refusal.toException();
+      }
+      BackupReader rows = requireNonNull(reader);
+      snapshot.read(view -> rows.readPage(view, read.pageToken()), reply::accept);
+    } else if (request instanceof HoldCut hold && hold.backupId() == backupId) {
+      if (!hold.isNeeded()) {
+        close();
+      }
+      reply.accept(new Done());
+    } else {
+      return false;
+    }
+    renew();
+    return true;
+  }
+
+  private void renew() {
+    deadlineNanos = loop.scheduler().getNowNanos() + TIMEOUT_NANOS;
+  }
+
+  public void closeIfExpired() {
+    if (snapshot != null && loop.scheduler().getNowNanos() > deadlineNanos) {
+      close();
+    }
+  }
+
+  public void close() {
+    if (snapshot != null) {
+      snapshot.close();
+    }
+    snapshot = null;
+    reader = null;
+    onTaken = null;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.pawl.engine.intake;
+
+import dev.pawl.engine.forwarding.ForwardFrames;
+import dev.pawl.engine.forwarding.OutboxWaits;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.Reply;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.frames.SendResults.Outcome;
+import dev.pawl.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the outcomes of a frame of forwarded messages; see {@link ForwardFrames}. */
+public final class ForwardBatch extends SendBatch {
+  public static final Failure OUTBOX_FULL =
+      Failure.of(ErrorCode.QUOTA_EXCEEDED, "the outbox of the destination stream is full");
+
+  private record MessageId(long outboxId, int streamId, long sequence) {
+    boolean isOfQueue(@Nullable MessageId other) {
+      return other != null && outboxId == other.outboxId && streamId == other.streamId;
+    }
+  }
+
+  private final ClientSession session;
+  private final OutboxWaits waits;
+  private final LeaderContext leader;
+  private final long requestId;
+  private final List<MessageId> messageIds = new ArrayList<>();
+  private final WireWriter outcomes = new WireWriter();
+
+  /** Not yet written, because a later acknowledgement of its queue would include it. */
+  private @Nullable MessageId lastApplied;
+
+  private @Nullable MessageId lastRefused;
+  private boolean hasOutcomes;
+
+  public ForwardBatch(
+      ClientSession session, byte[] frame, LeaderContext leader, OutboxWaits waits) {
+    super(session, session.getPrincipal(), Frames.getRequestId(frame), leader);
+    this.session = session;
+    this.waits = waits;
+    this.leader = leader;
+    requestId = Frames.getRequestId(frame);
+    MessageCursor message = new MessageCursor().wrap(frame, Frames.HEADER_BYTES, frame.length);
+    while (message.advance()) {
+      messageIds.add(
+          new MessageId(message.getSourceId(), message.getStreamId(), message.getSequence()));
+    }
+  }
+
+  @Override
+  public boolean hasOutcomes() {
+    return hasOutcomes;
+  }
+
+  @Override
+  public void addOutcome(int ordinal, Outcome outcome, @Nullable Failure rejection) {
+    hasOutcomes = true;
+    MessageId id = messageIds.get(ordinal);
+    if (rejection == null) {
+      if (!id.isOfQueue(lastApplied)) {
+        writeLastApplied();
+      }
+      lastApplied = id;
+    } else if (rejection.code() != ErrorCode.OUT_OF_ORDER && !id.isOfQueue(lastRefused)) {
+      // What is out of order follows a message whose own refusal or timeout restarts the queue.
+      writeLastApplied();
+      lastRefused = id;
+      writeOutcome(
+          outcomes,
+          id,
+          false,
+          rejection.equals(OUTBOX_FULL) ? waits.listAwaited(id.streamId()) : Set.of());
+    }
+  }
+
+  private void writeLastApplied() {
+    if (lastApplied != null) {
+      writeOutcome(outcomes, lastApplied, true, Set.of());
+      lastApplied = null;
+    }
+  }
+
+  private static void writeOutcome(
+      WireWriter outcomes, MessageId id, boolean isApplied, Set<Long> awaitedOutboxIds) {
+    outcomes.writeVarint(id.outboxId()).writeVarint(id.streamId()).writeVarint(id.sequence());
+    outcomes.writeBoolean(isApplied).writeVarint(awaitedOutboxIds.size());
+    awaitedOutboxIds.forEach(outcomes::writeVarint);
+  }
+
+  @Override
+  public Reply takeReply() {
+    writeLastApplied();
+    WireWriter frame =
+        Frames.writeHeader(new WireWriter(), Frames.SEND_RESULT, requestId, leader.partitionId());
+    long position = leader.state().getPosition();
+    writeOutcome(frame, new MessageId(ForwardFrames.POSITION_OUTCOME, 0, position), true, Set.of());
+    frame.writeRaw(outcomes.toByteArray(), 0, outcomes.getSize());
+    Reply reply = new Reply(session, frame.toByteArray());
+    outcomes.truncate(0);
+    hasOutcomes = false;
+    return reply;
+  }
+}

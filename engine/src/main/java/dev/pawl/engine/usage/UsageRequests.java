@@ -1,0 +1,182 @@
+package dev.pawl.engine.usage;
+
+import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.LostVersions;
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.reconciler.CatalogReconciler;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.instances.VersionCounts;
+import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.memory.ResourceUsage;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.engine.state.rows.Streams;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.FindUndelivered;
+import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
+import dev.pawl.protocol.PartitionRequest.HistoryStart;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
+import dev.pawl.protocol.PartitionRequest.ModuleUsage;
+import dev.pawl.protocol.PartitionRequest.ModuleUsages;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
+import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.PartitionRequest.Totals;
+import dev.pawl.protocol.PartitionRequest.Undelivered;
+import dev.pawl.protocol.PartitionRequest.Usage;
+import dev.pawl.protocol.PartitionRequest.VersionUsage;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.node.Definitions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+
+/** Reports what a partition holds for its streams. */
+public final class UsageRequests {
+  private static final int TOTALS_BYTES = 40;
+  private static final int MODULE_USAGE_BYTES = 256;
+
+  private final LeaderContext leader;
+  private final CatalogReconciler reconciler;
+  private final StorageQuotas quotas;
+
+  public UsageRequests(LeaderContext leader, CatalogReconciler reconciler, StorageQuotas quotas) {
+    this.leader = leader;
+    this.reconciler = reconciler;
+    this.quotas = quotas;
+  }
+
+  /** The instances of a module that was just reset do not count. No output is dropped. */
+  public void getUsage(Call call, int streamId) {
+    Streams streams = leader.state().getStreams();
+    streams.select(streamId).forEach(reconciler::dropUndefined);
+    call.replyAfterConfirmation(
+        new Usage(streams.select(streamId).stream().map(this::describeUsage).toList()));
+  }
+
+  public void findUndelivered(Call call, FindUndelivered request) {
+    int streamId = request.streamId();
+    Streams streams = leader.state().getStreams();
+    StreamState scope = streams.find(streamId);
+    long cursor = scope == null ? 0 : scope.getCursor(request.subscriptionId());
+    List<Integer> unreadStreamIds =
+        streams.select(streamId).stream()
+            .filter(stream -> stream.getUsage().get(Resource.BACKLOG_BYTES) > 0)
+            .map(StreamState::getId)
+            .filter(id -> leader.state().getRetained().mayHaveOutputsAfter(id, cursor))
+            .toList();
+    Definitions definitions = leader.loop().directory().getDefinitions();
+    long forwardedCount =
+        leader.state().getOutboxes().getQueues().stream()
+            .filter(queue -> queue.getId().streamId() == streamId)
+            .filter(queue -> queue.getId().destinationStreamId() != streamId)
+            .filter(queue -> definitions.findStream(queue.getId().destinationStreamId()) != null)
+            .mapToLong(OutboxQueue::getCount)
+            .sum();
+    call.replyAfterConfirmation(new Undelivered(unreadStreamIds, forwardedCount));
+  }
+
+  public void getTotals(Call call, GetTotals request) {
+    int tenantId = request.tenantId();
+    call.getPrincipal().require(Principal.Role.READ, tenantId);
+    IntPredicate tenantFilter = id -> id == tenantId || tenantId == Principal.ALL_TENANTS;
+    if (request.includesHistory()) {
+      leader
+          .replica()
+          .findHistoryStarts(
+              starts ->
+                  call.runOrFail(
+                      () -> replyTotals(call, tenantFilter, listStarts(tenantFilter, starts))));
+    } else {
+      replyTotals(call, tenantFilter, List.of());
+    }
+  }
+
+  private List<HistoryStart> listStarts(IntPredicate tenantFilter, IntToLongFunction starts) {
+    return leader.state().getStreams().select(PartitionRequest.ALL_STREAMS).stream()
+        .filter(stream -> tenantFilter.test(stream.getTenantId()))
+        .map(stream -> new HistoryStart(stream.getId(), starts.applyAsLong(stream.getTenantId())))
+        .filter(start -> start.startMillis() > 0)
+        .toList();
+  }
+
+  private void replyTotals(Call call, IntPredicate tenantFilter, List<HistoryStart> starts) {
+    List<StreamTotals> totals = leader.state().getTotals().list(tenantFilter);
+    call.reserveReply((long) TOTALS_BYTES * (totals.size() + starts.size()));
+    call.replyAfterConfirmation(new Totals(totals, starts));
+  }
+
+  public void getModuleUsage(Call call, List<ModuleId> ids) {
+    if (ids.size() > GetModuleUsage.MAX_COUNT) {
+      throw new PawlException(
+          ErrorCode.TOO_LARGE,
+          "the request names %d modules, but the limit is %d"
+              .formatted(ids.size(), GetModuleUsage.MAX_COUNT));
+    }
+    call.reserveReply((long) MODULE_USAGE_BYTES * ids.size());
+    List<ModuleUsage> usages = new ArrayList<>();
+    for (ModuleId id : ids) {
+      ActiveStream stream = leader.loop().directory().find(id.streamId());
+      if (stream != null && call.getPrincipal().canReach(stream.tenant().getId())) {
+        ActiveModule module = stream.findModule(id.moduleId());
+        if (module != null) {
+          usages.add(describeModule(stream, module));
+        }
+      }
+    }
+    call.replyAfterConfirmation(new ModuleUsages(usages));
+  }
+
+  private ModuleUsage describeModule(ActiveStream stream, ActiveModule module) {
+    return new ModuleUsage(
+        module.getId(),
+        leader.state().getVersionCounts().listCounts(module.getId()).stream()
+            .map(count -> describeVersion(module, count))
+            .toList(),
+        leader.state().getRolloutTotals().getCounts(module.getId()),
+        quotas.areDeadLettersExcessive(stream.tenant(), module));
+  }
+
+  private StreamUsage describeUsage(StreamState stream) {
+    ResourceUsage usage = stream.getUsage();
+    return new StreamUsage(
+        stream.getId(),
+        usage.get(Resource.INSTANCES),
+        usage.get(Resource.STATE_BYTES),
+        usage.get(Resource.TIMERS),
+        usage.get(Resource.BACKLOG_BYTES) + usage.get(Resource.OUTBOX_BYTES),
+        usage.get(Resource.DEAD_LETTERS),
+        countInstancesLeftBehind(stream.getId()));
+  }
+
+  private long countInstancesLeftBehind(int streamId) {
+    long total = 0;
+    for (ActiveModule module : leader.loop().directory().get(streamId).modules()) {
+      for (VersionCounts.Count count :
+          leader.state().getVersionCounts().listCounts(module.getId())) {
+        total += describeVersion(module, count).leftBehindCount();
+      }
+    }
+    return total;
+  }
+
+  private VersionUsage describeVersion(ActiveModule module, VersionCounts.Count count) {
+    int version =
+        LostVersions.resolveVersion(
+            leader.state(), module.getDefinition(), count.getVersion(), module.getCurrentVersion());
+    int layout = LostVersions.findLayout(leader.state(), module.getDefinition(), version);
+    return new VersionUsage(
+        count.getVersion(),
+        count.getInstanceCount(),
+        layout,
+        module
+            .getUpgradePlan()
+            .countInstancesLeftBehind(
+                version, layout, count.getInstanceCount(), count.getFailedCount()));
+  }
+}
