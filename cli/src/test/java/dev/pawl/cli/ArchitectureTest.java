@@ -81,7 +81,17 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"protocol", "sandbox", "storage", "control", "server", "backup", "verify", "cli"})
+      strings = {
+        "protocol",
+        "sandbox",
+        "storage",
+        "control",
+        "client.internal",
+        "server",
+        "backup",
+        "verify",
+        "cli"
+      })
   void packagesAreSmallAndHaveNoCycle(String module) {
     JavaClasses classes = CLASSES.that(resideInAnyPackage(toPatterns(module)));
     slices().matching("dev.(**)").should().beFreeOfCycles().check(classes);

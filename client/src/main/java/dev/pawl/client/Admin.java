@@ -2,6 +2,15 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.client.internal.admin.DeadLetterRemoval;
+import dev.pawl.client.internal.admin.IdempotentChange;
+import dev.pawl.client.internal.admin.KeyErasure;
+import dev.pawl.client.internal.admin.Listings;
+import dev.pawl.client.internal.admin.SourceAdmin;
+import dev.pawl.client.internal.consumer.CursorCommitter;
+import dev.pawl.client.internal.transport.RandomIds;
+import dev.pawl.client.internal.transport.Retries;
+import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;

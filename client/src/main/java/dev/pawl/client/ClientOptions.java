@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.transport.Dialer;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.nio.file.Path;

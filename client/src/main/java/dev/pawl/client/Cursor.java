@@ -2,6 +2,7 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.Output;
@@ -144,7 +145,7 @@ public final class Cursor {
   }
 
   /** Returns the id of the subscription that was read, or a random one if it had another name. */
-  int decodeSubscriptionId(String name) {
+  public int decodeSubscriptionId(String name) {
     return computeSubscriptionTag(subscriptionTag, name);
   }
 
@@ -156,12 +157,12 @@ public final class Cursor {
     return sequences[partition - 1] >= sequence;
   }
 
-  Shard getShard() {
+  public Shard getShard() {
     return shard;
   }
 
   /** Throws unless this cursor has a position for each partition that such a consumer reads. */
-  void requireScope(Partitioner partitioner, int streamId, Shard readShard) {
+  public void requireScope(Partitioner partitioner, int streamId, Shard readShard) {
     if (scope != computeScope(partitioner, streamId)
         || sequences.length != partitioner.partitionCount()) {
       throw new PawlException(
@@ -181,7 +182,7 @@ public final class Cursor {
     return (int) hash & Integer.MAX_VALUE;
   }
 
-  long[] copySequences() {
+  public long[] copySequences() {
     return sequences.clone();
   }
 

@@ -1,7 +1,7 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Sources;
+import dev.pawl.client.internal.producer.EphemeralSourceState;
+import dev.pawl.client.internal.producer.SendFuture;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -12,15 +12,11 @@ import java.util.concurrent.CompletableFuture;
  * source goes on by itself: sending a rejected message again is always safe. Sending an {@link
  * SendStatus#UNKNOWN} one again may apply it twice; a {@link NamedSource} can repeat those too.
  */
-public final class EphemeralSource extends Source {
-  /** An idle chain is renewed early enough for its next message's retries to find the mark. */
-  private static final long MAX_IDLE_MILLIS = Sources.EPHEMERAL_RETENTION_MILLIS / 4;
+public final class EphemeralSource {
+  final EphemeralSourceState state;
 
-  /** The index of a batch's first message on a chain. A single send is a batch of one. */
-  static final long FIRST_OF_BATCH = 0;
-
-  EphemeralSource(Sender sender, int streamId) {
-    super(sender, streamId);
+  EphemeralSource(EphemeralSourceState state) {
+    this.state = state;
   }
 
   /** Like {@link #send(Message)}. */
@@ -40,66 +36,11 @@ public final class EphemeralSource extends Source {
 
   /** Sends without allocating, and first waits if this source's share of the buffer is full. */
   public void send(Message message, SendCallback callback, long tag) {
-    sender.submit(this, 0, 0, message, callback, tag, /* mayBlock= */ true);
+    state.sender.submit(state, 0, 0, message, callback, tag, /* mayBlock= */ true);
   }
 
   /** Sends without allocating or waiting. Returns false, with no effect, if the share is full. */
   public boolean trySend(Message message, SendCallback callback, long tag) {
-    return sender.submit(this, 0, 0, message, callback, tag, /* mayBlock= */ false);
-  }
-
-  @Override
-  boolean isExclusive() {
-    return true;
-  }
-
-  @Override
-  boolean canChangeEpoch() {
-    return true;
-  }
-
-  @Override
-  Chain createChain(int partition) {
-    return new Chain(this, partition, createSourceId(), Sources.NO_SEQUENCE);
-  }
-
-  @Override
-  void admit(
-      Chain chain,
-      long indexInBatch,
-      int checksum,
-      Message message,
-      SendCallback callback,
-      long tag) {
-    long sequence = sender.createSequence();
-    Chain.Fault fault = chain.fault;
-    if (fault != null) {
-      if (!chain.isDrained() || indexInBatch != FIRST_OF_BATCH) {
-        sender.complete(callback, tag, SendStatus.REJECTED, fault.describeForLaterMessage());
-        return;
-      }
-      // A quota refusal keeps the identity, because each new one counts against another quota.
-      if (chain.hasUnknownOutcome() || fault.isAboutIdentity()) {
-        chain.renew(createSourceId());
-      } else {
-        chain.rewind();
-      }
-    }
-    if (sender.getSubmitTimeMillis() - chain.markedAtMillis > MAX_IDLE_MILLIS
-        && chain.isDrained()) {
-      chain.renew(createSourceId());
-    }
-
-    sender.append(
-        chain, Sources.NO_EPOCH, chain.lastSequence, sequence, checksum, message, callback, tag);
-  }
-
-  @Override
-  void refuseOversized(Failure failure, SendCallback callback, long tag) {
-    sender.complete(callback, tag, SendStatus.REJECTED, failure);
-  }
-
-  private long createSourceId() {
-    return Sources.getEphemeralId(sender.createRandomBits());
+    return state.sender.submit(state, 0, 0, message, callback, tag, /* mayBlock= */ false);
   }
 }

@@ -2,6 +2,7 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Conflicts;

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.producer.SequencedSend;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Partitioner;
@@ -69,11 +70,11 @@ public final class Message {
     checksum.update(payload, payloadOffset, payloadLength);
   }
 
-  int getPartition(Partitioner partitioner, int streamId) {
+  public int getPartition(Partitioner partitioner, int streamId) {
     return partitioner.getPartition(streamId, key, keyOffset, keyLength);
   }
 
-  long computeKeyHash(Partitioner partitioner, int streamId) {
+  public long computeKeyHash(Partitioner partitioner, int streamId) {
     return partitioner.computeKeyHash(streamId, key, keyOffset, keyLength);
   }
 
@@ -89,11 +90,11 @@ public final class Message {
     payload = key;
   }
 
-  void write(WireWriter writer) {
+  public void write(WireWriter writer) {
     writer.writeSized(key, keyOffset, keyLength).writeSized(payload, payloadOffset, payloadLength);
   }
 
-  void writeSequenced(WireWriter writer, int headerOffset, SequencedSend send) {
+  public void writeSequenced(WireWriter writer, int headerOffset, SequencedSend send) {
     writer.writeSized(key, keyOffset, keyLength);
     MessageCursor.beginSequencedPayload(
             writer, headerOffset, send.sequenceEpoch, send.previousSequenceEpoch, payloadLength)

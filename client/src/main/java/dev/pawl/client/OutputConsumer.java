@@ -4,6 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.pawl.client.internal.consumer.CursorCommitter;
+import dev.pawl.client.internal.consumer.PageAccount;
+import dev.pawl.client.internal.consumer.ReadPacer;
+import dev.pawl.client.internal.consumer.SharedWatch;
+import dev.pawl.client.internal.transport.Retries;
+import dev.pawl.client.internal.transport.Scheduler;
+import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
@@ -50,7 +57,7 @@ public final class OutputConsumer implements AutoCloseable {
   private record Read(
       int index, long startedAtMillis, CompletableFuture<OutputPage> page, long refusedBytes) {}
 
-  private final class WatchedReader implements OutputWatcher.Reader {
+  private final class WatchedReader implements SharedWatch.Reader {
     @Override
     public ReadOutputs createRequest(int index) {
       return OutputConsumer.this.createRequest(index, 0);
@@ -79,7 +86,7 @@ public final class OutputConsumer implements AutoCloseable {
   private final int[] partitionIndexes;
   private final ReadPacer pacer;
   private final @Nullable CursorCommitter committer;
-  private final OutputWatcher.@Nullable Registration registration;
+  private final SharedWatch.@Nullable Registration registration;
   private final BlockingQueue<Read> finishedReads = new LinkedBlockingQueue<>();
   private final PageAccount account;
   private final Map<Integer, Future<?>> activeReadsByIndex = new ConcurrentHashMap<>();
@@ -135,7 +142,7 @@ public final class OutputConsumer implements AutoCloseable {
     registration =
         watcher == null || options.streamId() == PartitionRequest.ALL_STREAMS
             ? null
-            : watcher.register(
+            : watcher.watch.register(
                 options.streamId(),
                 options.budget().getOwnerId(),
                 partitionIndexes,

@@ -1,5 +1,18 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.consumer.SharedWatch;
+import dev.pawl.client.internal.producer.SourceEpochs;
+import dev.pawl.client.internal.transport.Call;
+import dev.pawl.client.internal.transport.ClusterBinding;
+import dev.pawl.client.internal.transport.Connection;
+import dev.pawl.client.internal.transport.LinkQuality;
+import dev.pawl.client.internal.transport.Retries;
+import dev.pawl.client.internal.transport.RoutedCallEnvironment;
+import dev.pawl.client.internal.transport.Router;
+import dev.pawl.client.internal.transport.RoutingRefresher;
+import dev.pawl.client.internal.transport.Scheduler;
+import dev.pawl.client.internal.transport.StreamFinder;
+import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.Streams;
@@ -154,7 +167,7 @@ public final class PawlClient implements AutoCloseable {
 
   /** Creates a watcher for {@link ConsumerOptions#withWatcher}, which many consumers can share. */
   public OutputWatcher createWatcher() {
-    return new OutputWatcher(this, scheduler);
+    return new OutputWatcher(new SharedWatch(this, scheduler));
   }
 
   /**
@@ -173,7 +186,7 @@ public final class PawlClient implements AutoCloseable {
     return binding.isSuperseded();
   }
 
-  Scheduler getScheduler() {
+  public Scheduler getScheduler() {
     return scheduler;
   }
 
@@ -257,7 +270,7 @@ public final class PawlClient implements AutoCloseable {
     return collectResults(startPartitionCalls(request));
   }
 
-  <R extends Record> List<CompletableFuture<R>> startPartitionCalls(Request<R> request) {
+  public <R extends Record> List<CompletableFuture<R>> startPartitionCalls(Request<R> request) {
     return IntStream.rangeClosed(1, getRouting().partitioner().partitionCount())
         .mapToObj(partition -> call(partition, request))
         .toList();
@@ -273,15 +286,15 @@ public final class PawlClient implements AutoCloseable {
   }
 
   /** See {@link LinkQuality#extendTimeout}. */
-  Duration extendTimeout(Duration localTimeout) {
+  public Duration extendTimeout(Duration localTimeout) {
     return router.getLinkQuality().extendTimeout(localTimeout);
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return isClosed.get();
   }
 
-  @Nullable Delegation findDelegation() {
+  public @Nullable Delegation findDelegation() {
     return delegation;
   }
 
@@ -296,7 +309,7 @@ public final class PawlClient implements AutoCloseable {
    * ErrorCode#OUTCOME_UNKNOWN} and {@code partialEffect}, unless all succeeded or none had an
    * effect.
    */
-  static <T> CompletableFuture<List<T>> collectEffects(
+  public static <T> CompletableFuture<List<T>> collectEffects(
       List<CompletableFuture<T>> calls, String partialEffect) {
     return collectResults(calls)
         .exceptionallyCompose(
@@ -309,7 +322,7 @@ public final class PawlClient implements AutoCloseable {
   }
 
   /** Waits for {@code call}, and returns false if it was refused. */
-  static boolean mayHaveEffect(CompletableFuture<?> call) {
+  public static boolean mayHaveEffect(CompletableFuture<?> call) {
     try {
       await(call);
       return true;
@@ -319,7 +332,7 @@ public final class PawlClient implements AutoCloseable {
   }
 
   /** Sends a change under an id that its group issued earlier. See {@link Call#setChangeId}. */
-  <R extends Record> CompletableFuture<R> callWithChangeId(
+  public <R extends Record> CompletableFuture<R> callWithChangeId(
       int groupId, Request<R> request, ChangeId changeId, boolean isShared) {
     Call<R> call =
         createCall(groupId, () -> router.routeToGroup(groupId), request, Connection.OVERDUE_MILLIS);

@@ -1,5 +1,15 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.producer.EphemeralSourceState;
+import dev.pawl.client.internal.producer.IdempotentSource;
+import dev.pawl.client.internal.producer.NamedSourceState;
+import dev.pawl.client.internal.producer.PooledBatch;
+import dev.pawl.client.internal.producer.Sender;
+import dev.pawl.client.internal.producer.SequencedSourceState;
+import dev.pawl.client.internal.producer.SourceEpochs;
+import dev.pawl.client.internal.producer.SourceOpen;
+import dev.pawl.client.internal.producer.SourcePartitionPool;
+import dev.pawl.client.internal.transport.Router;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
@@ -14,19 +24,19 @@ import java.util.concurrent.CompletableFuture;
 public final class Producer implements AutoCloseable {
   private final PawlClient client;
   private final Sender sender;
-  private final ChainPool batchChains;
+  private final SourcePartitionPool batchSourcePartitions;
 
   Producer(PawlClient client, Router router, SourceEpochs epochs, ProducerOptions options) {
     this.client = client;
     sender = new Sender(router, epochs, options);
-    batchChains = new ChainPool(sender, options);
+    batchSourcePartitions = new SourcePartitionPool(sender, options);
     sender.start();
   }
 
   private Producer(Producer shared, Delegation delegation) {
     client = shared.client.delegate(delegation);
     sender = shared.sender;
-    batchChains = shared.batchChains;
+    batchSourcePartitions = shared.batchSourcePartitions;
   }
 
   /**
@@ -40,12 +50,12 @@ public final class Producer implements AutoCloseable {
 
   /** Creates a source, without a request. Keep one per stream: partitions store a mark for each. */
   public EphemeralSource createSource(int streamId) {
-    return new EphemeralSource(sender, streamId);
+    return new EphemeralSource(new EphemeralSourceState(sender, streamId));
   }
 
   /** Creates a source for messages that have their own sequences, without a request. */
   public SequencedSource createSequencedSource() {
-    return new SequencedSource(sender);
+    return new SequencedSource(new SequencedSourceState(sender));
   }
 
   /** Creates a buffer through which one thread sends in bulk, for less CPU time per message. */
@@ -68,11 +78,12 @@ public final class Producer implements AutoCloseable {
         .thenApply(
             opened ->
                 new NamedSource(
-                    sender,
-                    streamId,
-                    open.sourceId(),
-                    opened.epoch(),
-                    List.copyOf(opened.replies())));
+                    new NamedSourceState(
+                        sender,
+                        streamId,
+                        open.sourceId(),
+                        opened.epoch(),
+                        List.copyOf(opened.replies()))));
   }
 
   /**
@@ -123,7 +134,8 @@ public final class Producer implements AutoCloseable {
    */
   public CompletableFuture<List<SendResult>> sendBatch(List<StreamMessage> messages) {
     messages.forEach(next -> requireWithinLimits(next.message()));
-    return new PooledBatch(sender, batchChains, messages, client.findDelegation()).submit();
+    return new PooledBatch(sender, batchSourcePartitions, messages, client.findDelegation())
+        .submit();
   }
 
   /**

@@ -13,9 +13,9 @@ import dev.pawl.protocol.PartitionRequest.Rebuilt;
  */
 public record RebuildSummary(
     long rebuiltCount, long changedCount, long abortedCount, long failedCount) {
-  static final RebuildSummary EMPTY = new RebuildSummary(0, 0, 0, 0);
+  public static final RebuildSummary EMPTY = new RebuildSummary(0, 0, 0, 0);
 
-  RebuildSummary add(RebuildResult result) {
+  public RebuildSummary add(RebuildResult result) {
     if (result instanceof Rebuilt rebuilt) {
       return new RebuildSummary(
           rebuiltCount + 1,

@@ -1,5 +1,8 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.producer.Sender;
+import dev.pawl.client.internal.producer.SequencedSend;
+import dev.pawl.client.internal.producer.Source;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
 
@@ -40,7 +43,8 @@ public final class SendBuffer implements AutoCloseable {
   private int startIndex;
   private int endIndex;
 
-  @SuppressWarnings("unused") // Keeps the compiler from removing the reads of prefetchChains.
+  @SuppressWarnings(
+      "unused") // Keeps the compiler from removing the reads of prefetchSourcePartitions.
   private long prefetchedSum;
 
   SendBuffer(Sender sender, SendCallback callback) {
@@ -53,12 +57,19 @@ public final class SendBuffer implements AutoCloseable {
    * Adds a copy of a message, and first submits if the buffer is full. If that throws, adds none.
    */
   public void add(EphemeralSource source, Message message, long tag) {
-    addEntry(source, getPartition(source, message), 0, 0, message, callback, tag);
+    addEntry(source.state, getPartition(source.state, message), 0, 0, message, callback, tag);
   }
 
   /** Like {@link #add(EphemeralSource, Message, long)}, for {@link NamedSource#send}. */
   public void add(NamedSource source, long sequence, int checksum, Message message, long tag) {
-    addEntry(source, getPartition(source, message), sequence, checksum, message, callback, tag);
+    addEntry(
+        source.state,
+        getPartition(source.state, message),
+        sequence,
+        checksum,
+        message,
+        callback,
+        tag);
   }
 
   /** Like {@link #add(EphemeralSource, Message, long)}, for {@link SequencedSource#send}. */
@@ -73,8 +84,9 @@ public final class SendBuffer implements AutoCloseable {
       long sequence,
       Message message,
       long tag) {
-    SequencedSend send = source.createSend(streamId, sequenceEpoch, sequence, message, callback);
-    addEntry(source, source.getPartition(send), sequence, 0, message, send, tag);
+    SequencedSend send =
+        source.state.createSend(streamId, sequenceEpoch, sequence, message, callback);
+    addEntry(source.state, source.state.getPartition(send), sequence, 0, message, send, tag);
   }
 
   /**
@@ -86,11 +98,11 @@ public final class SendBuffer implements AutoCloseable {
       long nowNanos = System.nanoTime();
       synchronized (sender) {
         sender.beginSubmission(nowNanos);
-        prefetchChains();
+        prefetchSourcePartitions();
         while (startIndex < endIndex) {
           Entry entry = entries[startIndex++];
           sender.admit(
-              entry.source.getChain(entry.partition),
+              entry.source.getSourcePartition(entry.partition),
               entry.sequence,
               entry.checksum,
               entry.message,
@@ -146,10 +158,10 @@ public final class SendBuffer implements AutoCloseable {
   }
 
   /** These reads do not depend on each other, so their cache misses overlap. */
-  private void prefetchChains() {
+  private void prefetchSourcePartitions() {
     long sum = 0;
     for (int index = startIndex; index < endIndex; index++) {
-      sum += entries[index].source.getChain(entries[index].partition).prefetch();
+      sum += entries[index].source.getSourcePartition(entries[index].partition).prefetch();
     }
     prefetchedSum = sum;
   }

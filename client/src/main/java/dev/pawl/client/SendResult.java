@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     ErrorCode#OUTCOME_UNKNOWN} if the status is {@link SendStatus#UNKNOWN}
  */
 public record SendResult(SendStatus status, @Nullable Failure failure) {
-  static SendResult ofUnsent(PawlException cause) {
+  public static SendResult ofUnsent(PawlException cause) {
     return new SendResult(SendStatus.REJECTED, Retries.describeUnsent(cause));
   }
 

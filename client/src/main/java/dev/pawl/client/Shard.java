@@ -30,7 +30,7 @@ public record Shard(int index, int count) {
   }
 
   /** Returns {@code partition - 1} for each partition of this shard. */
-  int[] listPartitionIndexes(int partitionCount) {
+  public int[] listPartitionIndexes(int partitionCount) {
     if (count > partitionCount) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,

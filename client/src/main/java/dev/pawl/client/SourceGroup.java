@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.producer.NamedSourceState;
+import dev.pawl.client.internal.producer.Sender;
 import dev.pawl.protocol.PartitionRequest.OpenedMarks;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.StreamMark;
@@ -70,10 +72,11 @@ public final class SourceGroup {
     }
     SourceMark[] marks = marksByStreamId.remove(streamId);
     return new NamedSource(
-        sender,
-        streamId,
-        sourceId,
-        epoch | Sources.OPEN_ON_DEMAND,
-        Collections.unmodifiableList(Arrays.asList(marks == null ? emptyMarks : marks)));
+        new NamedSourceState(
+            sender,
+            streamId,
+            sourceId,
+            epoch | Sources.OPEN_ON_DEMAND,
+            Collections.unmodifiableList(Arrays.asList(marks == null ? emptyMarks : marks))));
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestSequence of any applied message, or {@link Sources#NO_SEQUENCE}
  */
 public record SourceStatus(String id, @Nullable String name, int markCount, long highestSequence) {
-  SourceStatus merge(SourceStatus other) {
+  public SourceStatus merge(SourceStatus other) {
     return new SourceStatus(
         id,
         name == null ? other.name : name,

@@ -67,7 +67,7 @@ import javax.net.ServerSocketFactory;
  * Three scripted nodes over one shared state, with the intake rules of a partition and seeded
  * faults. Every applied message becomes an output.
  */
-final class FakeCluster implements AutoCloseable {
+public final class FakeCluster implements AutoCloseable {
   static final long START_MILLIS = 1_000;
   static final String TOKEN = "secret";
   static final int PARTITION_COUNT = 6;
@@ -99,7 +99,7 @@ final class FakeCluster implements AutoCloseable {
   final Set<Long> undecidableSequences = ConcurrentHashMap.newKeySet();
 
   /** Their reads fail as unavailable. */
-  final Set<Integer> unreadablePartitions = ConcurrentHashMap.newKeySet();
+  public final Set<Integer> unreadablePartitions = ConcurrentHashMap.newKeySet();
 
   /** These have no leader. */
   final Set<Integer> unavailablePartitions = ConcurrentHashMap.newKeySet();
@@ -108,15 +108,15 @@ final class FakeCluster implements AutoCloseable {
   final Set<Integer> unopenablePartitions = ConcurrentHashMap.newKeySet();
 
   final AtomicInteger sendFrameCount = new AtomicInteger();
-  final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
+  public final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
 
   final List<ChangeId> receivedChangeIds = Collections.synchronizedList(new ArrayList<>());
 
   /** Answers requests that have no built-in answer; null closes the connection instead. */
-  volatile Function<Request<?>, Record> script;
+  public volatile Function<Request<?>, Record> script;
 
   /** Answers the requests that resolve a stream's name. */
-  volatile Function<Request<?>, Record> lookupScript = request -> createStream(1);
+  public volatile Function<Request<?>, Record> lookupScript = request -> createStream(1);
 
   /** Every open of a source reports these. They filter no message. */
   volatile List<SourceFilter> restoredFilters = List.of();
@@ -126,8 +126,8 @@ final class FakeCluster implements AutoCloseable {
 
   volatile boolean areRefusalsFinal;
   volatile double faultProbability;
-  volatile long clusterId = 1;
-  volatile List<Incarnation> incarnations = List.of();
+  public volatile long clusterId = 1;
+  public volatile List<Incarnation> incarnations = List.of();
 
   /** The elapsed time of every partition. */
   volatile long elapsedMillis = START_MILLIS;
@@ -157,7 +157,7 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
-  static StreamDefinition createStream(int streamId) {
+  public static StreamDefinition createStream(int streamId) {
     return new StreamDefinition(
         streamId,
         1,
@@ -168,7 +168,7 @@ final class FakeCluster implements AutoCloseable {
         List.of());
   }
 
-  ClientOptions getOptions() {
+  public ClientOptions getOptions() {
     return ClientOptions.of(nodes.stream().map(FakeNode::getAddress).toList(), TOKEN);
   }
 
@@ -179,7 +179,7 @@ final class FakeCluster implements AutoCloseable {
         new FakeNode(nodes.size() + 1, this, socketFactory.createServerSocket(0, 50, loopback)));
   }
 
-  FakeNode getNode(int id) {
+  public FakeNode getNode(int id) {
     return nodes.get(id - 1);
   }
 
@@ -205,7 +205,7 @@ final class FakeCluster implements AutoCloseable {
   }
 
   /** Returns the applied payloads, in order within each partition. */
-  List<String> getPayloads() {
+  public List<String> getPayloads() {
     return getOutputs().stream().map(output -> new String(output.payload(), UTF_8)).toList();
   }
 

@@ -15,9 +15,9 @@ import org.junit.jupiter.api.Timeout;
 
 /** Gives each test a fake cluster and a client of it. */
 @Timeout(60)
-abstract class FakeClusterTestBase {
-  FakeCluster cluster;
-  PawlClient client;
+public abstract class FakeClusterTestBase {
+  public FakeCluster cluster;
+  public PawlClient client;
 
   @BeforeEach
   void startCluster() throws IOException {
@@ -40,7 +40,7 @@ abstract class FakeClusterTestBase {
     cluster.close();
   }
 
-  static Message createMessage(String key, Object payload) {
+  public static Message createMessage(String key, Object payload) {
     return Message.of(key, payload.toString().getBytes(UTF_8));
   }
 
@@ -48,13 +48,14 @@ abstract class FakeClusterTestBase {
     return FakeCluster.PARTITIONER.getPartition(streamId, key.getBytes(UTF_8));
   }
 
-  static void assertEnds(CompletableFuture<SendResult> send, SendStatus status, ErrorCode code) {
+  public static void assertEnds(
+      CompletableFuture<SendResult> send, SendStatus status, ErrorCode code) {
     SendResult result = send.join();
     assertThat(result.status()).isEqualTo(status);
     assertThat(result.failure() == null ? null : result.failure().code()).isEqualTo(code);
   }
 
-  static void assertFails(Runnable action, ErrorCode code) {
+  public static void assertFails(Runnable action, ErrorCode code) {
     assertThatThrownBy(action::run)
         .isInstanceOfSatisfying(PawlException.class, e -> assertThat(e.getCode()).isEqualTo(code));
   }

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.wire.WireWriter;
 import java.io.BufferedInputStream;
@@ -16,7 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The sockets of one scripted node, which passes each frame to its {@link FakeCluster}. */
-final class FakeNode {
+public final class FakeNode {
   /** A client's connection. */
   final class Session {
     private final Socket socket;
@@ -96,7 +97,7 @@ final class FakeNode {
     sessions.forEach(session -> Threads.startDaemon("fake-writer-" + id, session::writeSegments));
   }
 
-  void closeSessions() {
+  public void closeSessions() {
     sessions.forEach(Session::close);
   }
 

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.client.internal.producer.NamedSourceState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.SourceFilter;
@@ -95,7 +96,7 @@ class NamedSourceTest extends FakeClusterTestBase {
     cluster.refusalsByStreamId.put(1, ErrorCode.QUOTA_EXCEEDED);
     assertEnds(send(source, 0), REJECTED, ErrorCode.QUOTA_EXCEEDED);
     cluster.refusalsByStreamId.clear();
-    IntStream.rangeClosed(1, NamedSource.MAX_UNAPPLIED_COUNT)
+    IntStream.rangeClosed(1, NamedSourceState.MAX_UNAPPLIED_COUNT)
         .forEach(sequence -> source.send(sequence, 0, createMessage("key", 0), IGNORE_RESULT, 0));
 
     assertThat(send(source, 0).join().failure().message()).contains("open it again");

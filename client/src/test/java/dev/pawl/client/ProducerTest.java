@@ -7,6 +7,7 @@ import static dev.pawl.client.SendStatus.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.Sources;
@@ -52,7 +53,8 @@ class ProducerTest extends FakeClusterTestBase {
     EphemeralSource source = client.createProducer().createSource(1);
     assertEnds(source.send(createMessage("key", "a")), APPLIED, null);
     int partition = getPartition(1, "key");
-    source.getChain(partition).markedAtMillis -= Sources.EPHEMERAL_RETENTION_MILLIS / 2;
+    source.state.getSourcePartition(partition).markedAtMillis -=
+        Sources.EPHEMERAL_RETENTION_MILLIS / 2;
     cluster.forgetMarks();
 
     assertEnds(source.send(createMessage("key", "b")), APPLIED, null);

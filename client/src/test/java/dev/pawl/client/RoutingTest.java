@@ -3,6 +3,8 @@ package dev.pawl.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.client.internal.transport.RoutingRefresher;
+import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Ping;

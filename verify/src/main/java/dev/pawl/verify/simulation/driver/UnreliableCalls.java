@@ -1,7 +1,7 @@
 package dev.pawl.verify.simulation.driver;
 
-import dev.pawl.client.Call;
-import dev.pawl.client.CallEnvironment;
+import dev.pawl.client.internal.transport.Call;
+import dev.pawl.client.internal.transport.CallEnvironment;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.engine.state.ChangeResults;
 import dev.pawl.protocol.ErrorCode;

@@ -1,0 +1,36 @@
+package dev.pawl.client.internal.admin;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest.CountForwarded;
+import dev.pawl.protocol.PartitionRequest.EraseKey;
+import dev.pawl.protocol.PartitionRequest.ForwardedCount;
+import dev.pawl.protocol.PawlException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Erases a key in the partitions whose outboxes may have messages for it, and then in its own. In
+ * the other order, such a message could create its instance again.
+ */
+public final class KeyErasure {
+  private KeyErasure() {}
+
+  public static void eraseKey(PawlClient client, EraseKey request) {
+    int streamId = request.streamId();
+    int owner = client.getRouting().partitioner().getPartition(streamId, request.encodeKey());
+    List<ForwardedCount> counts =
+        PawlClient.await(client.callPartitions(new CountForwarded(streamId, owner)));
+    var senderErasures =
+        IntStream.rangeClosed(1, counts.size())
+            .filter(partition -> counts.get(partition - 1).messageCount() > 0)
+            .mapToObj(partition -> client.call(partition, request))
+            .toList();
+    String partialEffect = "the key may be erased in only some partitions, so repeat the erasure";
+    PawlClient.await(PawlClient.collectEffects(senderErasures, partialEffect));
+    try {
+      PawlClient.await(client.call(owner, request));
+    } catch (PawlException e) {
+      throw senderErasures.isEmpty() ? e : e.toUnknownOutcome(partialEffect);
+    }
+  }
+}

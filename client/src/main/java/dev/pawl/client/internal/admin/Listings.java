@@ -1,0 +1,274 @@
+package dev.pawl.client.internal.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.client.Admin;
+import dev.pawl.client.Admin.DeadLetterList;
+import dev.pawl.client.Admin.InstanceList;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.RebuildSummary;
+import dev.pawl.client.internal.transport.TextCodec;
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.PartitionRequest.DeadLetters;
+import dev.pawl.protocol.PartitionRequest.EvictInstances;
+import dev.pawl.protocol.PartitionRequest.EvictionPage;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.InstancePage;
+import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
+import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.MigrateInstances;
+import dev.pawl.protocol.PartitionRequest.MigrationCounts;
+import dev.pawl.protocol.PartitionRequest.MigrationPage;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
+import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildPage;
+import dev.pawl.protocol.PartitionRequest.RebuildResult;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the pages of all partitions into one listing, for {@link Admin}. Thread-safe. */
+public final class Listings {
+  private record DeadLetterPosition(int partition, long sequence) {}
+
+  private record PageToken(int partition, byte[] position) {}
+
+  private static final int LISTED_PARTITION_CONCURRENCY = 16;
+
+  /** A page of dead letters ends with the partition's reply that brings it to this size. */
+  private static final int DEAD_LETTER_PAGE_BYTES = 64 << 10;
+
+  private static final int DEAD_LETTER_OVERHEAD_BYTES = 512;
+
+  /** The same for a page of instances. */
+  private static final int INSTANCE_PAGE_BYTES = 512 << 10;
+
+  private static final int INSTANCE_OVERHEAD_BYTES = 256;
+
+  private final PawlClient client;
+
+  public Listings(PawlClient client) {
+    this.client = client;
+  }
+
+  public void forEachInstance(int streamId, String module, Consumer<Instance> action) {
+    forEachPage(
+        token -> new ListInstances(streamId, module, token),
+        InstancePage::nextPageToken,
+        /* partialEffect= */ null,
+        page -> page.instances().forEach(action));
+  }
+
+  public long evictInstances(ModuleId target, String module) {
+    LongAdder count = new LongAdder();
+    forEachPage(
+        token -> new EvictInstances(target.streamId(), module, token, target.moduleId()),
+        EvictionPage::nextPageToken,
+        "the eviction stopped, and may have evicted some instances",
+        page -> count.add(page.evictedCount()));
+    return count.sum();
+  }
+
+  public MigrationCounts migrateInstances(ModuleId target, String module) {
+    AtomicReference<MigrationCounts> counts = new AtomicReference<>(MigrationCounts.ZERO);
+    try {
+      forEachPage(
+          token -> new MigrateInstances(target.streamId(), module, token, target.moduleId()),
+          MigrationPage::nextPageToken,
+          "the migration stopped, and may have converted some instances",
+          page -> counts.accumulateAndGet(page.counts(), MigrationCounts::add));
+    } catch (PawlException e) {
+      throw String.valueOf(e.getMessage()).contains("unknown kind of Request")
+          ? new PawlException(
+              e.getCode(), e.getMessage() + "; a migration needs release 0.3.0 on every node")
+          : e;
+    }
+    return requireNonNull(counts.get());
+  }
+
+  public Rebuilt rebuildInstance(int partition, RebuildInstances request) {
+    RebuildPage page = new RebuildPage(List.of(), Bytes.EMPTY);
+    while (page.results().isEmpty()) {
+      page = PawlClient.await(client.call(partition, request.withPageToken(page.nextPageToken())));
+      requireConfigSupport(request.config(), page);
+    }
+    if (page.results().get(0) instanceof NotRebuilt refusal) {
+      throw refusal.failure().toException();
+    }
+    return (Rebuilt) page.results().get(0);
+  }
+
+  public RebuildSummary rebuildInstances(
+      ModuleId target,
+      String module,
+      boolean isDryRun,
+      RebuildConfig config,
+      Consumer<RebuildResult> action) {
+    AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
+
+    forEachPage(
+        new RebuildInstances(
+                target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId(), config)
+            ::withPageToken,
+        page -> requireConfigSupport(config, page).nextPageToken(),
+        isDryRun ? null : "the rebuild stopped, and may have replaced some instances",
+        page -> {
+          for (RebuildResult result : page.results()) {
+            summary.updateAndGet(counts -> counts.add(result));
+            action.accept(result);
+          }
+        });
+
+    return requireNonNull(summary.get());
+  }
+
+  /** A partition's first page has no effect, so a node that ignores the choice rebuilds nothing. */
+  private static RebuildPage requireConfigSupport(RebuildConfig config, RebuildPage page) {
+    if (config == RebuildConfig.RECORDED && page.config() != config) {
+      throw RebuildConfig.createUnsupportedError();
+    }
+    return page;
+  }
+
+  /**
+   * Requests every page of every partition, from a few partitions at a time.
+   *
+   * @param partialEffect what other pages may have done when one fails, or null if they only read
+   */
+  private <P extends Record> void forEachPage(
+      Function<byte[], Request<P>> createRequest,
+      Function<P, byte[]> getNextToken,
+      @Nullable String partialEffect,
+      Consumer<P> action) {
+    record PageRead<T>(int partition, CompletableFuture<T> page) {}
+    BiFunction<Integer, byte[], PageRead<P>> startRead =
+        (partition, pageToken) ->
+            new PageRead<>(partition, client.call(partition, createRequest.apply(pageToken)));
+    int partitionCount = getPartitionCount();
+    Queue<PageRead<P>> reads = new ArrayDeque<>();
+    boolean hasPage = false;
+    for (int partition = 1; partition <= partitionCount || !reads.isEmpty(); ) {
+      while (partition <= partitionCount && reads.size() < LISTED_PARTITION_CONCURRENCY) {
+        reads.add(startRead.apply(partition++, Bytes.EMPTY));
+      }
+      PageRead<P> read = reads.remove();
+      P page;
+      try {
+        page = PawlClient.await(read.page());
+      } catch (PawlException e) {
+        throw partialEffect != null
+                && (hasPage
+                    || reads.stream().anyMatch(other -> PawlClient.mayHaveEffect(other.page())))
+            ? e.toUnknownOutcome(partialEffect)
+            : e;
+      }
+      hasPage = true;
+      if (getNextToken.apply(page).length > 0) {
+        reads.add(startRead.apply(read.partition(), getNextToken.apply(page)));
+      }
+      action.accept(page);
+    }
+  }
+
+  public DeadLetterList listDeadLetters(int streamId, @Nullable String pageToken) {
+    DeadLetterPosition next =
+        pageToken == null
+            ? new DeadLetterPosition(1, 0)
+            : TextCodec.decode(DeadLetterPosition.class, pageToken, "page token");
+    List<DeadLetter> deadLetters = new ArrayList<>();
+    long sizeBytes = 0;
+    ReadAhead<DeadLetters> firstPages = new ReadAhead<>(new ListDeadLetters(streamId, 0));
+    while (next.partition() <= getPartitionCount()) {
+      if (sizeBytes >= DEAD_LETTER_PAGE_BYTES) {
+        return new DeadLetterList(deadLetters, TextCodec.encode(DeadLetterPosition.class, next));
+      }
+      List<DeadLetter> page =
+          PawlClient.await(
+                  next.sequence() == 0
+                      ? firstPages.take(next.partition())
+                      : client.call(
+                          next.partition(), new ListDeadLetters(streamId, next.sequence())))
+              .deadLetters();
+      deadLetters.addAll(page);
+      for (DeadLetter deadLetter : page) {
+        sizeBytes += DEAD_LETTER_OVERHEAD_BYTES + deadLetter.input().length;
+      }
+      next =
+          page.isEmpty()
+              ? new DeadLetterPosition(next.partition() + 1, 0)
+              : new DeadLetterPosition(next.partition(), page.get(page.size() - 1).sequence());
+    }
+    return new DeadLetterList(deadLetters, null);
+  }
+
+  public InstanceList listInstances(int streamId, String module, @Nullable String pageToken) {
+    PageToken next =
+        pageToken == null
+            ? new PageToken(1, Bytes.EMPTY)
+            : TextCodec.decode(PageToken.class, pageToken, "page token");
+    List<Instance> instances = new ArrayList<>();
+    ReadAhead<InstancePage> firstPages =
+        new ReadAhead<>(new ListInstances(streamId, module, Bytes.EMPTY));
+    long sizeBytes = 0;
+    while (next.partition() <= getPartitionCount()) {
+      if (sizeBytes >= INSTANCE_PAGE_BYTES) {
+        return new InstanceList(instances, TextCodec.encode(PageToken.class, next));
+      }
+      InstancePage page =
+          PawlClient.await(
+              next.position().length == 0
+                  ? firstPages.take(next.partition())
+                  : client.call(
+                      next.partition(), new ListInstances(streamId, module, next.position())));
+      instances.addAll(page.instances());
+      for (Instance instance : page.instances()) {
+        sizeBytes += INSTANCE_OVERHEAD_BYTES + instance.key().length() + instance.state().length;
+      }
+      byte[] position = page.nextPageToken();
+      next = new PageToken(next.partition() + (position.length == 0 ? 1 : 0), position);
+    }
+    return new InstanceList(instances, null);
+  }
+
+  private int getPartitionCount() {
+    return client.getRouting().partitioner().partitionCount();
+  }
+
+  /**
+   * The first pages of consecutive partitions. The more of them have fitted into a listing's page,
+   * the more it reads ahead, so a sparse listing takes few round trips and a dense one wastes no
+   * read.
+   */
+  private final class ReadAhead<P extends Record> {
+    private final Request<P> request;
+    private final Queue<CompletableFuture<P>> reads = new ArrayDeque<>();
+    private int depth;
+
+    ReadAhead(Request<P> request) {
+      this.request = request;
+    }
+
+    /** {@code partition} must follow that of the previous call. */
+    CompletableFuture<P> take(int partition) {
+      depth = Math.min(depth + 1, LISTED_PARTITION_CONCURRENCY);
+      while (reads.size() < depth && partition + reads.size() <= getPartitionCount()) {
+        reads.add(client.call(partition + reads.size(), request));
+      }
+      return reads.remove();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.pawl.client.internal.producer;
+
+import dev.pawl.client.SendCallback;
+import dev.pawl.protocol.frames.MessageCursor;
+
+/**
+ * A pending message with its own copy of its bytes. Only messages that fail or wait become objects.
+ *
+ * @param encoded as {@link MessageCursor} reads it
+ * @param mayBeApplied whether an attempt got no definite answer
+ */
+record DetachedMessage(
+    SourcePartitionState sourcePartition,
+    long epoch,
+    long previousSequence,
+    long sequence,
+    byte[] encoded,
+    SendCallback callback,
+    long tag,
+    long deadlineMillis,
+    boolean mayBeApplied) {
+  /** Returns a number that orders the messages of a source partition. */
+  long getOrdinal() {
+    return callback instanceof SequencedSend send ? send.ordinal : sequence;
+  }
+}

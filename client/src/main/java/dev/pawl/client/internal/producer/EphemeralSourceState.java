@@ -1,0 +1,88 @@
+package dev.pawl.client.internal.producer;
+
+import dev.pawl.client.EphemeralSource;
+import dev.pawl.client.Message;
+import dev.pawl.client.SendCallback;
+import dev.pawl.client.SendStatus;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Sources;
+
+/** Numbers the messages of an {@link EphemeralSource}. */
+public final class EphemeralSourceState extends Source {
+  /**
+   * An idle source partition is renewed early enough for its next message's retries to find the
+   * mark.
+   */
+  private static final long MAX_IDLE_MILLIS = Sources.EPHEMERAL_RETENTION_MILLIS / 4;
+
+  /**
+   * The index of a batch's first message on a source partition. A single send is a batch of one.
+   */
+  static final long FIRST_OF_BATCH = 0;
+
+  public EphemeralSourceState(Sender sender, int streamId) {
+    super(sender, streamId);
+  }
+
+  @Override
+  boolean isExclusive() {
+    return true;
+  }
+
+  @Override
+  boolean canChangeEpoch() {
+    return true;
+  }
+
+  @Override
+  SourcePartitionState createSourcePartition(int partition) {
+    return new SourcePartitionState(this, partition, createSourceId(), Sources.NO_SEQUENCE);
+  }
+
+  @Override
+  void admit(
+      SourcePartitionState sourcePartition,
+      long indexInBatch,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag) {
+    long sequence = sender.createSequence();
+    SourcePartitionState.Fault fault = sourcePartition.fault;
+    if (fault != null) {
+      if (!sourcePartition.isDrained() || indexInBatch != FIRST_OF_BATCH) {
+        sender.complete(callback, tag, SendStatus.REJECTED, fault.describeForLaterMessage());
+        return;
+      }
+      // A quota refusal keeps the identity, because each new one counts against another quota.
+      if (sourcePartition.hasUnknownOutcome() || fault.isAboutIdentity()) {
+        sourcePartition.renew(createSourceId());
+      } else {
+        sourcePartition.rewind();
+      }
+    }
+    if (sender.getSubmitTimeMillis() - sourcePartition.markedAtMillis > MAX_IDLE_MILLIS
+        && sourcePartition.isDrained()) {
+      sourcePartition.renew(createSourceId());
+    }
+
+    sender.append(
+        sourcePartition,
+        Sources.NO_EPOCH,
+        sourcePartition.lastSequence,
+        sequence,
+        checksum,
+        message,
+        callback,
+        tag);
+  }
+
+  @Override
+  void refuseOversized(Failure failure, SendCallback callback, long tag) {
+    sender.complete(callback, tag, SendStatus.REJECTED, failure);
+  }
+
+  private long createSourceId() {
+    return Sources.getEphemeralId(sender.createRandomBits());
+  }
+}

@@ -1,0 +1,267 @@
+package dev.pawl.client.internal.producer;
+
+import dev.pawl.client.Message;
+import dev.pawl.client.NamedSource;
+import dev.pawl.client.SendCallback;
+import dev.pawl.client.SendStatus;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.values.SequenceGap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Compares with the stored sequences, and orders, the messages of a {@link NamedSource}. */
+public final class NamedSourceState extends Source {
+  /** Bounds the memory for failed messages at about 7 MB. */
+  public static final int MAX_UNAPPLIED_COUNT = 100_000;
+
+  private static final Failure TOO_MANY_UNAPPLIED =
+      Failure.of(
+          ErrorCode.OUT_OF_ORDER,
+          "more than "
+              + MAX_UNAPPLIED_COUNT
+              + " messages of this source have failed; open it again");
+
+  private final long sourceId;
+  private final long epoch;
+
+  /** By partition - 1. */
+  public final List<SourceMark> marks;
+
+  /** By partition - 1: whether the caller has sent a message below the mark, but not the mark's. */
+  private final boolean[] isReplaying;
+
+  /** The total size of the source partitions' {@link UnappliedSequences}. */
+  private int unappliedCount;
+
+  /** Null unless a mark has filters. */
+  private @Nullable FilterCheck filterCheck;
+
+  /** Why every further send fails. */
+  private @Nullable Failure fatalFailure;
+
+  public NamedSourceState(
+      Sender sender, int streamId, long sourceId, long epoch, List<SourceMark> marks) {
+    super(sender, streamId);
+    this.sourceId = sourceId;
+    this.epoch = epoch;
+    this.marks = marks;
+    isReplaying = new boolean[marks.size()];
+    marks.forEach(this::addFilters);
+  }
+
+  @Override
+  boolean isExclusive() {
+    return true;
+  }
+
+  @Override
+  SourcePartitionState createSourcePartition(int partition) {
+    return new SourcePartitionState(this, partition, sourceId, marks.get(partition - 1).sequence());
+  }
+
+  @Override
+  void admit(
+      SourcePartitionState sourcePartition,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag) {
+    if (sequence < 0) {
+      throw new IllegalArgumentException("sequence " + sequence + " must not be negative");
+    }
+    if (filterCheck != null) {
+      compareWithFilters(filterCheck, sourcePartition, sequence, checksum, message);
+    }
+    SourceMark mark = marks.get(sourcePartition.partition - 1);
+    compareWithMark(sourcePartition.partition - 1, mark, sequence, checksum);
+    if (fatalFailure != null) {
+      refuse(sourcePartition, sequence, fatalFailure, callback, tag);
+    } else if (isSkipped(mark, sequence, message)) {
+      String reason =
+          "sequence %d was skipped when the source was opened again, so it cannot apply after sequence %d"
+              .formatted(sequence, mark.sequence());
+      sender.complete(
+          callback, tag, SendStatus.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
+    } else if (sequence <= mark.sequence()) {
+      sender.complete(callback, tag, SendStatus.DUPLICATE, null);
+    } else if (sourcePartition.unapplied != null
+        && sourcePartition.unapplied.hasAnyThrough(sequence)) {
+      admitAfterFailure(
+          sourcePartition, sourcePartition.unapplied, sequence, checksum, message, callback, tag);
+    } else if (sequence > sourcePartition.lastSequence) {
+      sourcePartition.unapplied = null;
+      sender.append(
+          sourcePartition,
+          getEpoch(sourcePartition, sourcePartition.lastSequence),
+          sourcePartition.lastSequence,
+          sequence,
+          checksum,
+          message,
+          callback,
+          tag);
+    } else if (sourcePartition.unapplied != null
+        && sourcePartition.unapplied.isAcknowledgedRepeat(sequence, sourcePartition.lastSequence)) {
+      sender.complete(callback, tag, SendStatus.DUPLICATE, null);
+    } else {
+      throw new IllegalArgumentException(
+          "sequence "
+              + sequence
+              + " must exceed the previous one, "
+              + sourcePartition.lastSequence);
+    }
+  }
+
+  @Override
+  void onBufferFull(SourcePartitionState sourcePartition, long sequence) {
+    if (filterCheck != null) {
+      filterCheck.onSequence(sequence);
+    }
+    reservePosition(sourcePartition, sequence);
+  }
+
+  @Override
+  void onFailure(DetachedMessage message) {
+    addUnapplied(message.sourcePartition(), message.sequence(), message.previousSequence());
+  }
+
+  private boolean isSkipped(SourceMark mark, long sequence, Message message) {
+    if (sequence >= mark.sequence() || !SequenceGap.isInAny(mark.gaps(), sequence)) {
+      return false;
+    }
+    long keyHash = message.computeKeyHash(sender.getPartitioner(), streamId);
+    return mark.filters().stream().noneMatch(filter -> filter.coversMessage(keyHash, sequence));
+  }
+
+  /** Returns the epoch field of the message that follows {@code previousSequence}. */
+  private long getEpoch(SourcePartitionState sourcePartition, long previousSequence) {
+    SourceMark mark = marks.get(sourcePartition.partition - 1);
+    return mark.keepsGaps() && previousSequence == mark.sequence()
+        ? epoch | Sources.FIRST_OF_OPEN
+        : epoch;
+  }
+
+  /**
+   * Sends the first unapplied message again, under its original predecessor, and refuses others.
+   */
+  private void admitAfterFailure(
+      SourcePartitionState sourcePartition,
+      UnappliedSequences unapplied,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag) {
+    SourcePartitionState.Fault fault = sourcePartition.fault;
+    if (sequence == unapplied.getFirst() && (fault == null || sourcePartition.isDrained())) {
+      sourcePartition.fault = null;
+      unappliedCount--;
+      long previousSequence = unapplied.removeFirst();
+      sender.append(
+          sourcePartition,
+          getEpoch(sourcePartition, previousSequence),
+          previousSequence,
+          sequence,
+          checksum,
+          message,
+          callback,
+          tag);
+      return;
+    }
+    reservePosition(sourcePartition, sequence);
+    Failure failure =
+        fault != null
+            ? fault.describeForLaterMessage()
+            : Failure.of(
+                ErrorCode.OUT_OF_ORDER,
+                "sequence %d was not applied, and must be sent again before sequence %d"
+                    .formatted(unapplied.getFirst(), sequence));
+    refuse(sourcePartition, sequence, failure, callback, tag);
+  }
+
+  /** Makes a new message that is not being sent the predecessor of the next one. */
+  private void reservePosition(SourcePartitionState sourcePartition, long sequence) {
+    if (sequence > sourcePartition.lastSequence) {
+      addUnapplied(sourcePartition, sequence, sourcePartition.lastSequence);
+      sourcePartition.lastSequence = sequence;
+    }
+  }
+
+  private void addUnapplied(
+      SourcePartitionState sourcePartition, long sequence, long previousSequence) {
+
+    if (fatalFailure != null) {
+      return;
+    }
+    if (sourcePartition.unapplied == null) {
+      sourcePartition.unapplied = new UnappliedSequences();
+    }
+    sourcePartition.unapplied.add(sequence, previousSequence);
+    if (++unappliedCount > MAX_UNAPPLIED_COUNT) {
+      fatalFailure = TOO_MANY_UNAPPLIED;
+    }
+  }
+
+  private void refuse(
+      SourcePartitionState sourcePartition,
+      long sequence,
+      Failure failure,
+      SendCallback callback,
+      long tag) {
+    SendStatus status =
+        sourcePartition.mayBeApplied(sequence) ? SendStatus.UNKNOWN : SendStatus.REJECTED;
+    sender.complete(callback, tag, status, failure);
+  }
+
+  private void compareWithMark(int index, SourceMark mark, long sequence, int checksum) {
+    boolean isDifferent =
+        sequence == mark.sequence()
+            ? checksum != mark.checksum()
+            : sequence > mark.sequence() && isReplaying[index];
+    if (isDifferent) {
+      failWithMismatch(mark.sequence());
+    }
+    isReplaying[index] = sequence < mark.sequence();
+  }
+
+  private void addFilters(SourceMark mark) {
+    if (!mark.filters().isEmpty()) {
+      if (filterCheck == null) {
+        filterCheck = new FilterCheck();
+      }
+      filterCheck.addFilters(mark.filters());
+    }
+  }
+
+  private void compareWithFilters(
+      FilterCheck check,
+      SourcePartitionState sourcePartition,
+      long sequence,
+      int checksum,
+      Message message) {
+    check.onSequence(sequence);
+    // A group's log may be compacted.
+    if ((epoch & Sources.OPEN_ON_DEMAND) == 0) {
+      check.awaitFilters(
+          marks.get(sourcePartition.partition - 1).filters(),
+          message.computeKeyHash(sender.getPartitioner(), streamId),
+          sequence);
+    }
+    Long mismatch = check.findMismatch(sequence, checksum);
+    if (mismatch != null) {
+      failWithMismatch(mismatch);
+    }
+  }
+
+  private void failWithMismatch(long sequence) {
+    if (fatalFailure == null) {
+      fatalFailure =
+          Failure.of(
+              ErrorCode.SOURCE_MISMATCH,
+              "this source sent other content at sequence " + sequence + " before");
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Connections, routing and retries. */
+@NullMarked
+package dev.pawl.client.internal.transport;
+
+import org.jspecify.annotations.NullMarked;
