@@ -85,6 +85,7 @@ class ArchitectureTest {
         "protocol",
         "sandbox",
         "storage",
+        "replication",
         "control",
         "client.internal",
         "server",

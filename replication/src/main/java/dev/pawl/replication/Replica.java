@@ -15,6 +15,9 @@ public interface Replica {
   /** The node id that stands for an unknown leader. Node ids start at 1. */
   int NO_NODE = 0;
 
+  /** The group whose followers learn each commit at once, instead of with the next message. */
+  int CATALOG_GROUP_ID = 0;
+
   /** Returns the node that is believed to lead or to be about to, or {@link #NO_NODE}. */
   int getLeaderId();
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.wire.MalformedDataException;
-import dev.pawl.replication.host.StallStatus;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.VoterState;
@@ -29,6 +28,7 @@ import dev.pawl.replication.transport.Message.VolumeStatus;
 import dev.pawl.replication.transport.Message.VotePhase;
 import dev.pawl.replication.transport.Message.VoteRequest;
 import dev.pawl.replication.transport.Message.VoteResponse;
+import dev.pawl.replication.transport.StallStatus;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.LogEntry;
 import java.util.Arrays;

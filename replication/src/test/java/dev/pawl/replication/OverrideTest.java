@@ -5,7 +5,6 @@ import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.Role;
 import dev.pawl.replication.quorum.SettledMembership;
@@ -18,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What follows an operator's override: history epochs, and replicas that return. */
 class OverrideTest {
-  private static final int CATALOG = ReplicaHost.CATALOG_GROUP_ID;
+  private static final int CATALOG = Replica.CATALOG_GROUP_ID;
 
   @Test
   void acceptedLossContinuesFromTheSurvivorInANewEpoch() {

@@ -3,8 +3,8 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.election.HandoverPacer;
-import dev.pawl.replication.group.Scheduler;
+import dev.pawl.replication.loop.HandoverPacer;
+import dev.pawl.replication.loop.Scheduler;
 import dev.pawl.replication.transport.Peer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.pawl.replication;
 
-import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.Arbiter;
 import dev.pawl.replication.quorum.CatalogVote;
 import dev.pawl.replication.quorum.HistoryEpochs;
@@ -48,6 +47,6 @@ public final class TestArbiter {
         placement.voters(),
         placement.targetVoters(),
         minKnownVersion,
-        groupId != ReplicaHost.CATALOG_GROUP_ID);
+        groupId != Replica.CATALOG_GROUP_ID);
   }
 }

@@ -1,12 +1,11 @@
 package dev.pawl.replication;
 
-import dev.pawl.replication.host.StallStatus;
-import dev.pawl.replication.log.EntryTypes;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.FrameReader;
 import dev.pawl.replication.transport.FrameWriter;
 import dev.pawl.replication.transport.Message;
+import dev.pawl.replication.transport.StallStatus;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.HashMap;

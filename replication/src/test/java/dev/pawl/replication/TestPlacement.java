@@ -44,6 +44,6 @@ public record TestPlacement(
   }
 
   private boolean isCatalog() {
-    return groupId == ReplicaHost.CATALOG_GROUP_ID;
+    return groupId == Replica.CATALOG_GROUP_ID;
   }
 }

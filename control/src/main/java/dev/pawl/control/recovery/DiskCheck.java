@@ -8,7 +8,7 @@ import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.replication.host.ReplicaHost;
-import dev.pawl.replication.recovery.DiskEvidence;
+import dev.pawl.replication.quorum.DiskEvidence;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -2,7 +2,7 @@ package dev.pawl.engine.log;
 
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
-import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.Replica;
 import dev.pawl.storage.HistorySplitter;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,7 +32,7 @@ public final class TenantExtracts implements HistorySplitter {
 
   @Override
   public void measureCommand(int groupId, byte[] payload, SizeConsumer sizes) {
-    if (groupId == ReplicaHost.CATALOG_GROUP_ID) {
+    if (groupId == Replica.CATALOG_GROUP_ID) {
       return;
     }
     byte[] entry = Format1Entry.translate(payload, 0);
@@ -73,7 +73,7 @@ public final class TenantExtracts implements HistorySplitter {
   @Override
   public Map<Integer, byte[]> splitCommand(int groupId, byte[] payload, IntPredicate ownerFilter) {
     Map<Integer, byte[]> extractsByTenantId = new TreeMap<>();
-    if (groupId == ReplicaHost.CATALOG_GROUP_ID) {
+    if (groupId == Replica.CATALOG_GROUP_ID) {
       return extractsByTenantId;
     }
     byte[] entry = Format1Entry.translate(payload, 0);

@@ -2,14 +2,13 @@ package dev.pawl.replication.election;
 
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaEvent;
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
+import dev.pawl.replication.election.QuorumRules.Verdict;
 import dev.pawl.replication.log.HardState;
-import dev.pawl.replication.quorum.Ballot;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.HistoryEpochs;
-import dev.pawl.replication.quorum.QuorumRules.Verdict;
 import dev.pawl.replication.quorum.VoterState;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.Message.TakeoverBound;
 import dev.pawl.replication.transport.Message.VotePhase;
@@ -17,6 +16,7 @@ import dev.pawl.replication.transport.Message.VoteRequest;
 import dev.pawl.replication.transport.Message.VoteResponse;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class Election {
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
 
-  private final Group group;
+  private final LocalReplica group;
+  private final QuorumRules quorumRules;
+  private final Takeover takeover;
+  private final Consumer<Ballot> onElectionWon;
   private final HostContext host;
   private int votedForId;
 
@@ -54,8 +57,16 @@ public final class Election {
   /** Whether a candidate needs this replica's log, so that it campaigns even if it is no voter. */
   private boolean hasRefusedOlderLog;
 
-  public Election(Group group, HostContext host) {
+  public Election(
+      LocalReplica group,
+      HostContext host,
+      QuorumRules quorumRules,
+      Takeover takeover,
+      Consumer<Ballot> onElectionWon) {
     this.group = group;
+    this.quorumRules = quorumRules;
+    this.takeover = takeover;
+    this.onElectionWon = onElectionWon;
     this.host = host;
   }
 
@@ -80,7 +91,7 @@ public final class Election {
   /** Restarts the election timeout in favor of {@code nodeId}, which leads or is about to. */
   public void supportIncumbent(int nodeId) {
     cancelCampaign();
-    group.takeover.onAnswer(nodeId);
+    takeover.onAnswer(nodeId);
     incumbentId = nodeId;
     incumbentUntilNanos = host.getNowNanos() + host.electionTimeoutNanos / 2;
     deadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
@@ -135,7 +146,7 @@ public final class Election {
    *
    * @param isUsable whether that was for this boot, with the log that it has now
    */
-  void onCatalogVote(boolean isUsable) {
+  public void onCatalogVote(boolean isUsable) {
     if (votedForId != Replica.NO_NODE) {
       return;
     }
@@ -144,7 +155,7 @@ public final class Election {
       expectedWinnerId = host.nodeId;
       preVoteBallot = null;
       deadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
-      ballot = new Ballot(group);
+      ballot = new Ballot(group, quorumRules);
       ballot.addCatalogVote();
     }
   }
@@ -164,7 +175,7 @@ public final class Election {
     // The vote of a learner only says that its log is no newer, for which it needs no poll.
     Electorate electorate = request.electorate();
     boolean mayVote =
-        !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate, request.last());
+        !electorate.isReplica(host.nodeId) || group.mayVote(electorate, request.last());
     boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request);
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
@@ -179,7 +190,7 @@ public final class Election {
   }
 
   public void onVoteResponse(Envelope envelope, VoteResponse response) {
-    group.takeover.onAnswer(envelope.senderId());
+    takeover.onAnswer(envelope.senderId());
     Ballot current = response.phase() == VotePhase.PRE_VOTE ? preVoteBallot : ballot;
     if (current == null || response.requestTerm() != group.getTerm()) {
       return;
@@ -197,7 +208,7 @@ public final class Election {
   }
 
   public void onTimeoutNow() {
-    if (group.recovery.isNormal() && group.log.getMembership().isVoter(host.nodeId)) {
+    if (group.isNormal() && group.log.getMembership().isVoter(host.nodeId)) {
       startElection(Verdict.SUFFICIENT);
     }
   }
@@ -211,7 +222,7 @@ public final class Election {
     if (ballot != null && countVotes(ballot)) {
       Ballot won = ballot;
       supportIncumbent(host.nodeId);
-      group.becomeLeader(won);
+      onElectionWon.accept(won);
       return;
     }
     if (host.getNowNanos() >= getCampaignTimeNanos()) {
@@ -238,7 +249,7 @@ public final class Election {
       // A grant now could overtake the vote in this term, and start a needless election.
       return;
     }
-    boolean isVacant = group.getLeader() == null && (!hasIncumbent() || candidateId == incumbentId);
+    boolean isVacant = !group.isLeader() && (!hasIncumbent() || candidateId == incumbentId);
     respond(envelope, request, isVacant && isEligible);
     if (isVacant && isEligible) {
       deferTo(candidateId);
@@ -274,13 +285,13 @@ public final class Election {
 
   /** A learner campaigns if it has the newest log, or if the voters that are left elect nobody. */
   private boolean mayCampaign() {
-    Electorate electorate = group.quorumRules.getCampaignElectorate();
+    Electorate electorate = quorumRules.getCampaignElectorate();
     return (electorate.isVoter(host.nodeId)
             || hasRefusedOlderLog
-            || group.quorumRules.mayLearnerCampaign(electorate))
+            || quorumRules.mayLearnerCampaign(electorate))
         && !electorate.incomingVoters().isEmpty()
         && electorate.version() >= group.log.getHardState().joinVersion()
-        && group.recovery.mayVote(electorate, group.log.getLastPosition())
+        && group.mayVote(electorate, group.log.getLastPosition())
         && group.log.isTermDurable()
         && host.walSyncer.getPendingNanos() < host.electionTimeoutNanos / 2;
   }
@@ -290,22 +301,22 @@ public final class Election {
     hasDeferred = false;
     hasRefusedOlderLog = false;
     if (preVoteBallot == null
-        || !preVoteBallot.getElectorate().equals(group.quorumRules.getCampaignElectorate())) {
-      preVoteBallot = new Ballot(group);
+        || !preVoteBallot.getElectorate().equals(quorumRules.getCampaignElectorate())) {
+      preVoteBallot = new Ballot(group, quorumRules);
     }
-    group.takeover.onPreVoteStarted();
+    takeover.onPreVoteStarted();
     preVoteBallot.removeVote(host.nodeId);
     addOwnVote(preVoteBallot);
     requestVotes(VotePhase.PRE_VOTE, preVoteBallot.getElectorate());
   }
 
   private void startElection(Verdict preVoteVerdict) {
-    long epoch = preVoteVerdict == Verdict.OVERRIDDEN ? group.quorumRules.getOverrideEpoch() : 0;
+    long epoch = preVoteVerdict == Verdict.OVERRIDDEN ? quorumRules.getOverrideEpoch() : 0;
     group.adoptTerm(Math.max(group.getTerm(), HistoryEpochs.getFirstTerm(epoch)) + 1);
     votedForId = host.nodeId;
     expectedWinnerId = host.nodeId;
     incumbentUntilNanos = 0;
-    ballot = new Ballot(group);
+    ballot = new Ballot(group, quorumRules);
     requestVotes(VotePhase.VOTE, ballot.getElectorate());
     group.reportEvent(
         ReplicaEvent.ELECTION_STARTED,
@@ -331,17 +342,17 @@ public final class Election {
   }
 
   private void addOwnVote(Ballot current) {
-    VoterState state = group.recovery.getVoterState(group.log.getLastPosition());
+    VoterState state = group.getVoterState(group.log.getLastPosition());
     current.addVote(host.nodeId, group.bootId, state, findBound(state, current.getElectorate()));
   }
 
   private @Nullable TakeoverBound findBound(VoterState state, Electorate electorate) {
-    return state.isNormal() ? null : group.takeover.findBound(electorate);
+    return state.isNormal() ? null : takeover.findBound(electorate);
   }
 
   private void requestVotes(VotePhase phase, Electorate electorate) {
     VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), electorate);
-    for (int nodeId : group.quorumRules.getAskedNodeIds(electorate)) {
+    for (int nodeId : quorumRules.getAskedNodeIds(electorate)) {
       if (nodeId != host.nodeId) {
         group.send(nodeId, Envelope.UNKNOWN_BOOT, request);
       }
@@ -349,7 +360,7 @@ public final class Election {
   }
 
   private void respond(Envelope envelope, VoteRequest request, boolean isGranted) {
-    VoterState state = group.recovery.getVoterState(request.last());
+    VoterState state = group.getVoterState(request.last());
     group.reply(
         envelope,
         new VoteResponse(

@@ -1,17 +1,18 @@
 package dev.pawl.replication.election;
 
 import dev.pawl.replication.Replica;
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
 import dev.pawl.replication.log.ReplicaLog;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Arbiter;
 import dev.pawl.replication.quorum.CatalogVote;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.quorum.TakeoverRequest;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Message.TakeoverBound;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ public final class Takeover {
   /** With fewer, the silence may be this replica's own pause. */
   private static final int MIN_UNANSWERED_PRE_VOTE_COUNT = 4;
 
-  private final Group group;
+  private final LocalReplica group;
+  private final Consumer<Boolean> onCatalogVote;
   private final HostContext host;
   private final ReplicaLog log;
 
@@ -45,8 +47,9 @@ public final class Takeover {
   private long requestedTerm;
   private LogPosition requestedPosition = LogPosition.ZERO;
 
-  public Takeover(Group group) {
+  public Takeover(LocalReplica group, Consumer<Boolean> onCatalogVote) {
     this.group = group;
+    this.onCatalogVote = onCatalogVote;
     host = group.host;
     log = group.log;
   }
@@ -68,7 +71,7 @@ public final class Takeover {
       group.adoptTerm(vote.term());
     }
     if (vote.term() > 0 && vote.term() == group.getTerm()) {
-      group.election.onCatalogVote(
+      onCatalogVote.accept(
           vote.equals(new CatalogVote(requestedTerm, host.nodeId, group.bootId))
               && requestedPosition.equals(log.getLastPosition()));
     }
@@ -104,7 +107,7 @@ public final class Takeover {
         || partnerAnswerNanos - firstUnansweredNanos < host.electionTimeoutNanos
         || host.getNowNanos() - partnerAnswerNanos > host.electionTimeoutNanos
         || group.getLeaderId() != Replica.NO_NODE
-        || !group.recovery.isNormal()
+        || !group.isNormal()
         || membership.isJoint()
         || membership.voters().size() != 2
         || membership.demoted().size() != 1

@@ -1,16 +1,15 @@
 package dev.pawl.replication.group;
 
+import dev.pawl.replication.EntryTypes;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
-import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.log.EntryCache;
-import dev.pawl.replication.log.EntryTypes;
-import dev.pawl.replication.log.LogCursor;
 import dev.pawl.replication.log.ReplicaLog;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.replica.LogCursor;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.SnapshotStore.SnapshotSource;
@@ -143,7 +142,7 @@ final class Applier implements Replica {
         && appliedIndex == log.getLastIndex()) {
       leader = elected;
       stateMachine.onLeadershipGained();
-      if (group.id != ReplicaHost.CATALOG_GROUP_ID) {
+      if (group.id != Replica.CATALOG_GROUP_ID) {
         stateMachine.proposePending();
         startIndex = appliedIndex;
       }
@@ -194,7 +193,7 @@ final class Applier implements Replica {
     return leader != null
         && leader.hasCapacity()
         && log.getCommitIndex() >= startIndex
-        && (group.id == ReplicaHost.CATALOG_GROUP_ID
+        && (group.id == Replica.CATALOG_GROUP_ID
             || !group.host.storage.isIntakeRateExceeded(group.host.scheduler.getMonotonicTime()));
   }
 

@@ -1,6 +1,7 @@
 package dev.pawl.replication.group;
 
 import dev.pawl.replication.log.ReplicaLog;
+import dev.pawl.replication.loop.HostContext;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,12 @@
 package dev.pawl.replication.group;
 
+import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
-import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.log.EntryCache;
 import dev.pawl.replication.log.ReplicaLog;
 import dev.pawl.replication.log.SnapshotMetadata;
+import dev.pawl.replication.loop.FlushQueue;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.Membership;
@@ -190,7 +192,7 @@ final class Flusher {
       isSyncInProgress = true;
     }
     // A restarted node needs its copy of the catalog before any leader can tell what is committed.
-    if (isSynced || group.id == ReplicaHost.CATALOG_GROUP_ID) {
+    if (isSynced || group.id == Replica.CATALOG_GROUP_ID) {
       group.store.requestSync();
     }
   }

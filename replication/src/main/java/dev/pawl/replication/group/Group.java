@@ -1,25 +1,24 @@
 package dev.pawl.replication.group;
 
+import dev.pawl.replication.EntryTypes;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.election.Ballot;
 import dev.pawl.replication.election.Election;
+import dev.pawl.replication.election.QuorumRules;
 import dev.pawl.replication.election.Takeover;
-import dev.pawl.replication.host.PlannedStop;
-import dev.pawl.replication.log.EntryTypes;
-import dev.pawl.replication.log.ReplicaLog;
 import dev.pawl.replication.log.SnapshotMetadata;
-import dev.pawl.replication.quorum.Ballot;
-import dev.pawl.replication.quorum.DemotionRules;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.Membership;
-import dev.pawl.replication.quorum.QuorumRules;
 import dev.pawl.replication.quorum.Role;
+import dev.pawl.replication.quorum.VoterState;
 import dev.pawl.replication.recovery.LineageExchange;
-import dev.pawl.replication.recovery.RebuildPoll;
 import dev.pawl.replication.recovery.Recovery;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.snapshot.FetchService;
 import dev.pawl.replication.snapshot.HistoryCopy;
 import dev.pawl.replication.snapshot.SnapshotReceiver;
@@ -61,15 +60,7 @@ import org.jspecify.annotations.Nullable;
  * leader    -> follower   a quorum has been silent for the election timeout
  * </pre>
  */
-public final class Group {
-  public final int id;
-
-  /** Identifies this replica from its opening to its closing. */
-  public final long bootId;
-
-  public final HostContext host;
-  public final SnapshotStore store;
-  public final ReplicaLog log;
+public final class Group extends LocalReplica {
   public final QuorumRules quorumRules;
   public final DemotionRules demotionRules;
   public final Recovery recovery;
@@ -93,40 +84,24 @@ public final class Group {
   /** False while the store is read or replaced, and once closed. Messages are then dropped. */
   private boolean isRunning;
 
-  private boolean isClosed;
   private boolean isApplierObsolete;
-  private boolean isQueued;
-  private boolean isSyncQueued;
 
   public Group(HostContext host, int id, long bootId) {
-    this.host = host;
-    this.id = id;
-    this.bootId = bootId;
-    store = host.storage.openStore(id);
-    log = new ReplicaLog(host, host.storage.openLog(id), this::onLogWrite);
-    quorumRules = new QuorumRules(this);
+    super(host, id, bootId);
     demotionRules = new DemotionRules(this);
-    recovery = new Recovery(this);
-    election = new Election(this, host);
-    lineages = new LineageExchange(this);
-    takeover = new Takeover(this);
     plannedStop = new PlannedStop(this);
+    takeover = new Takeover(this, this::onCatalogVote);
+    quorumRules = new QuorumRules(this, takeover);
+    election = new Election(this, host, quorumRules, takeover, this::becomeLeader);
+    lineages = new LineageExchange(this, plannedStop::onPeerReady);
+    recovery = new Recovery(this, quorumRules, election, takeover, lineages);
     snapshotReceiver = new SnapshotReceiver(this);
     historyCopy = new HistoryCopy(this);
     recovery.applyDiskEvidence();
     load(false, recovery::onLoaded);
   }
 
-  public long getTerm() {
-    return log.getHardState().term();
-  }
-
-  /** Returns whether entries commit on this disk alone. */
-  public boolean isSoleVoter() {
-    Membership membership = log.getMembership();
-    return membership.voters().size() == 1 && membership.hasQuorum(id -> id == host.nodeId);
-  }
-
+  @Override
   public int getLeaderId() {
     return leaderId;
   }
@@ -139,6 +114,45 @@ public final class Group {
     return leaderId == Replica.NO_NODE ? election.getExpectedWinnerId() : leaderId;
   }
 
+  @Override
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  @Override
+  public boolean isNormal() {
+    return recovery.isNormal();
+  }
+
+  @Override
+  public boolean mayVote(Electorate electorate, LogPosition candidateLast) {
+    return recovery.mayVote(electorate, candidateLast);
+  }
+
+  @Override
+  public VoterState getVoterState(LogPosition candidateLast) {
+    return recovery.getVoterState(candidateLast);
+  }
+
+  @Override
+  public List<Integer> getSettledVoters() {
+    return demotionRules.getSettledVoters();
+  }
+
+  @Override
+  public void onSnapshotRequestAnswered() {
+    recovery.onSnapshotRequestAnswered();
+  }
+
+  @Override
+  public void requestEntryAfter(long index) {
+    Objects.requireNonNull(leader).requestEntryAfter(index);
+  }
+
+  private void onCatalogVote(boolean isUsable) {
+    election.onCatalogVote(isUsable);
+  }
+
   public @Nullable Leader getLeader() {
     return leader;
   }
@@ -149,6 +163,7 @@ public final class Group {
   }
 
   /** See {@link Applier#pollWarm}. */
+  @Override
   public boolean isWarm() {
     return applier != null && applier.pollWarm();
   }
@@ -183,27 +198,6 @@ public final class Group {
     }
   }
 
-  /** Has {@link #process} called in the next turn. */
-  public void activate() {
-    if (!isQueued) {
-      isQueued = true;
-      host.scheduler.enqueue(this);
-    }
-  }
-
-  public void send(int nodeId, long receiverBootId, Message message) {
-    host.peers.send(
-        nodeId, new Envelope(host.nodeId, id, getTerm(), bootId, receiverBootId, message));
-  }
-
-  public void reportEvent(ReplicaEvent event, String description) {
-    host.listener.onEvent(id, getTerm(), event, description);
-  }
-
-  public void reply(Envelope request, Message response) {
-    send(request.senderId(), request.senderBootId(), response);
-  }
-
   public void onMessage(Envelope envelope) {
     Message message = envelope.message();
     if (!isRunning
@@ -220,7 +214,7 @@ public final class Group {
     }
     switch (message) {
       case PollRequest request -> onPollRequest(envelope, request);
-      case PollResponse response when response.round() == RebuildPoll.ROUND ->
+      case PollResponse response when response.round() == Message.PollRequest.REBUILD_ROUND ->
           rebuildPoll.onPollResponse(envelope.senderId(), response);
       case PollResponse response -> recovery.onPollResponse(envelope, response);
       case Message.LineageRequest request -> lineages.onRequest(envelope, request);
@@ -306,6 +300,7 @@ public final class Group {
   }
 
   /** Does this turn's work, and applies about {@code applyBudgetBytes} of committed entries. */
+  @Override
   public void process(int applyBudgetBytes) {
     isQueued = false;
     if (!isRunning) {
@@ -348,6 +343,7 @@ public final class Group {
   }
 
   /** Becomes a follower, with no leader, in a higher term. */
+  @Override
   public void adoptTerm(long term) {
     stepDown();
     if (HistoryEpochs.getEpochOfTerm(term) != HistoryEpochs.getEpochOfTerm(getTerm())) {
@@ -361,7 +357,7 @@ public final class Group {
     snapshotReceiver.onTermChanged();
   }
 
-  public void becomeLeader(Ballot ballot) {
+  private void becomeLeader(Ballot ballot) {
     leaderId = host.nodeId;
     leader = new Leader(this, ballot);
     host.handoverPacer.onElectionWon();
@@ -372,6 +368,7 @@ public final class Group {
     recovery.onCaughtUp();
   }
 
+  @Override
   public void onLeaderLost(String reason) {
     if (leaderId != Replica.NO_NODE) {
       reportEvent(ReplicaEvent.LEADER_LOST, "has lost leader " + leaderId + ", which " + reason);
@@ -389,6 +386,7 @@ public final class Group {
     }
   }
 
+  @Override
   public void requestFlush() {
     Objects.requireNonNull(applier).requestFlush();
   }
@@ -409,6 +407,7 @@ public final class Group {
   }
 
   /** Replaces a state machine that cannot flush, because its own proposals have not committed. */
+  @Override
   public void discardSpeculativeState() {
     if (applier != null && applier.getAppliedIndex() > log.getCommitIndex()) {
       isApplierObsolete = true;
@@ -417,6 +416,7 @@ public final class Group {
   }
 
   /** Replaces the store, the log and the state machine with a fully staged snapshot. */
+  @Override
   public void installSnapshot(SnapshotStore.SnapshotSink sink, Runnable onInstalled) {
     beginStoreReplacement();
     reportEvent(ReplicaEvent.SNAPSHOT_INSTALLED, "installs a snapshot from node " + leaderId);
@@ -427,6 +427,7 @@ public final class Group {
    * Starts a group again of which no replica has an entry: from this replica's quarantined store if
    * that is intact, or else empty. Its election needs this replica, so it waits for the salvage.
    */
+  @Override
   public void restartAfterLoss(Electorate electorate, long epoch) {
     if (!host.isSalvageEnabled || !store.maySalvage()) {
       log.saveRestartMembership(electorate.incomingVoters(), electorate.version());
@@ -449,19 +450,6 @@ public final class Group {
     closeApplier();
     historyCopy.close();
     historyCopy = new HistoryCopy(this);
-  }
-
-  /** Returns the callback for the sync that covers this group's log writes so far. */
-  public Runnable prepareSync() {
-    isSyncQueued = false;
-    if (isClosed) {
-      return () -> {};
-    }
-    Runnable markDurable = log.prepareSync();
-    return () -> {
-      markDurable.run();
-      activate();
-    };
   }
 
   public ReplicaStatus getStatus() {
@@ -563,7 +551,8 @@ public final class Group {
     if (follower != null && follower.isFromRestartedLeader(envelope)) {
       election.onNodeLost(envelope.senderId());
     }
-    if (request.round() != RebuildPoll.ROUND || rebuildPoll.onPollRequest(envelope.senderId())) {
+    if (request.round() != Message.PollRequest.REBUILD_ROUND
+        || rebuildPoll.onPollRequest(envelope.senderId())) {
       recovery.onPollRequest(envelope, request);
     }
   }
@@ -635,14 +624,6 @@ public final class Group {
       applier.close();
       applier = null;
     }
-  }
-
-  private void onLogWrite() {
-    if (!isSyncQueued) {
-      isSyncQueued = true;
-      host.walSyncer.add(this);
-    }
-    activate();
   }
 
   private void announceChanges() {

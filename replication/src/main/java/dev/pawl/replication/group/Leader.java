@@ -1,18 +1,16 @@
 package dev.pawl.replication.group;
 
+import dev.pawl.replication.EntryTypes;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus;
-import dev.pawl.replication.election.Handover;
-import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.election.Ballot;
+import dev.pawl.replication.election.QuorumRules;
 import dev.pawl.replication.log.EntryCache;
-import dev.pawl.replication.log.EntryTypes;
 import dev.pawl.replication.log.ReplicaLog;
 import dev.pawl.replication.log.UncommittedEntries;
-import dev.pawl.replication.quorum.Ballot;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.Membership;
-import dev.pawl.replication.quorum.QuorumRules;
-import dev.pawl.replication.snapshot.EntryFetcher;
 import dev.pawl.replication.snapshot.HistoryCopy;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.Message;
@@ -110,7 +108,7 @@ public final class Leader {
    * continues with one, since it assigns the other replicas.
    */
   boolean needsSecondVoter() {
-    return group.id != ReplicaHost.CATALOG_GROUP_ID && membershipChange.isReducedToOneVoter();
+    return group.id != Replica.CATALOG_GROUP_ID && membershipChange.isReducedToOneVoter();
   }
 
   boolean hasCapacity() {
@@ -248,7 +246,7 @@ public final class Leader {
   /** Returns whether {@code index} is old, and commits do not need {@code nodeId} to have it. */
   boolean mayThrottle(int nodeId, long index) {
     return index < caughtUpIndex
-        && group.id != ReplicaHost.CATALOG_GROUP_ID
+        && group.id != Replica.CATALOG_GROUP_ID
         && log.getMembership().hasQuorum(id -> id != nodeId && isNormal(id) && isCaughtUp(id));
   }
 
@@ -347,7 +345,7 @@ public final class Leader {
       hasLowVolume |= replicator.isVolumeLow();
       replicator.setPaused(
           replicator.isVolumeExhausted()
-              && group.id != ReplicaHost.CATALOG_GROUP_ID
+              && group.id != Replica.CATALOG_GROUP_ID
               && hasQuorumWithout(
                   it -> it.isVolumeExhausted() && !needsFewerEntries(it, replicator)));
       long lastIndex =
@@ -454,7 +452,7 @@ public final class Leader {
 
   private @Nullable Deferral createDeferral(Membership membership) {
     List<Integer> voterIds = membership.voters();
-    if (group.id == ReplicaHost.CATALOG_GROUP_ID
+    if (group.id == Replica.CATALOG_GROUP_ID
         || membership.isJoint()
         || voterIds.size() != 3
         || !voterIds.contains(host.nodeId)) {

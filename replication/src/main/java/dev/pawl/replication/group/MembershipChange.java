@@ -1,6 +1,7 @@
 package dev.pawl.replication.group;
 
 import dev.pawl.replication.ReplicaEvent;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.transport.Peer;
 import java.util.Comparator;

@@ -1,12 +1,12 @@
 package dev.pawl.replication.group;
 
-import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.Replica;
 import dev.pawl.replication.log.EntryCache;
-import dev.pawl.replication.log.LogCursor;
 import dev.pawl.replication.log.ReplicaLog;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.LogPosition;
-import dev.pawl.replication.recovery.ProxyPoll;
+import dev.pawl.replication.replica.LogCursor;
 import dev.pawl.replication.snapshot.HistoryCopy;
 import dev.pawl.replication.snapshot.SnapshotSender;
 import dev.pawl.replication.transport.Envelope;
@@ -234,7 +234,7 @@ public final class Replicator {
     if (snapshotSender != null) {
       snapshotSender.process();
       if (snapshotSender.isFinished()) {
-        if (host.isHistoryCopyEnabled && group.id != ReplicaHost.CATALOG_GROUP_ID && !isPaused) {
+        if (host.isHistoryCopyEnabled && group.id != Replica.CATALOG_GROUP_ID && !isPaused) {
           Objects.requireNonNull(group.getLeader())
               .requestEntryAfter(snapshotSender.getCoveredIndex());
         }
@@ -249,7 +249,7 @@ public final class Replicator {
       hasMore = trySendEntries(lastIndex, confirmationRound);
     }
     boolean isCommitDue =
-        group.id == ReplicaHost.CATALOG_GROUP_ID
+        group.id == Replica.CATALOG_GROUP_ID
             && isStreaming()
             && sentCommitIndex < log.getCommitIndex();
     if (isHeartbeatDue || isCommitDue) {
@@ -327,7 +327,7 @@ public final class Replicator {
   private boolean needsHistoryCopy() {
     return isEmpty
         && host.isHistoryCopyEnabled
-        && group.id != ReplicaHost.CATALOG_GROUP_ID
+        && group.id != Replica.CATALOG_GROUP_ID
         && (log.getBaseIndex() > 0 || log.getPosition(1).term() != group.getTerm());
   }
 

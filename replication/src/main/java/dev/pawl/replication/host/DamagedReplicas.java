@@ -1,7 +1,7 @@
 package dev.pawl.replication.host;
 
 import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.quorum.SettledMembership;

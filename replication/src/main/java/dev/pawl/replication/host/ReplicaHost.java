@@ -6,18 +6,18 @@ import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.StateMachine;
+import dev.pawl.replication.election.QuorumRules;
 import dev.pawl.replication.election.Takeover;
 import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
 import dev.pawl.replication.group.Leader;
-import dev.pawl.replication.group.Scheduler;
+import dev.pawl.replication.loop.HostContext;
+import dev.pawl.replication.loop.Scheduler;
 import dev.pawl.replication.quorum.Arbiter;
+import dev.pawl.replication.quorum.DiskEvidence;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.quorum.OperatorOverride;
-import dev.pawl.replication.quorum.QuorumRules;
 import dev.pawl.replication.quorum.SettledMembership;
 import dev.pawl.replication.quorum.TakeoverRequest;
-import dev.pawl.replication.recovery.DiskEvidence;
 import dev.pawl.replication.transport.DeferredFrames;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.FrameReader;
@@ -45,9 +45,6 @@ import org.jspecify.annotations.Nullable;
  * next event. State machines are created, and the listener is called, only inside {@link #endTurn}.
  */
 public final class ReplicaHost {
-  /** The group whose followers learn each commit at once, instead of with the next message. */
-  public static final int CATALOG_GROUP_ID = 0;
-
   /** The committed entries that one turn applies, shared among its active groups. */
   private static final int APPLY_BUDGET_BYTES = 1 << 20;
 

@@ -1,6 +1,6 @@
 package dev.pawl.replication.log;
 
-import dev.pawl.replication.group.HostContext;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.storage.LogEntry;
 import java.util.Arrays;
 import java.util.Objects;
@@ -32,7 +32,7 @@ public final class EntryCache {
     return entry.payload().length + ENTRY_OVERHEAD_BYTES;
   }
 
-  @Nullable LogEntry get(long index) {
+  public @Nullable LogEntry get(long index) {
     return index >= firstIndex && index < firstIndex + entryCount ? ring[getSlot(index)] : null;
   }
 

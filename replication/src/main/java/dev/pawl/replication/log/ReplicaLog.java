@@ -1,8 +1,10 @@
 package dev.pawl.replication.log;
 
-import dev.pawl.replication.group.HostContext;
-import dev.pawl.replication.group.Scheduler;
+import dev.pawl.replication.EntryTypes;
 import dev.pawl.replication.log.HardState.MembershipEntry;
+import dev.pawl.replication.loop.HostContext;
+import dev.pawl.replication.loop.Scheduler;
+import dev.pawl.replication.loop.WalSyncer;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.Lineage;
 import dev.pawl.replication.quorum.LogPosition;
@@ -285,7 +287,7 @@ public final class ReplicaLog {
   /**
    * Returns a number that changes whenever entries are replaced, which invalidates earlier reads.
    */
-  long getTruncationCount() {
+  public long getTruncationCount() {
     return truncationCount;
   }
 

@@ -30,7 +30,7 @@ public record Electorate(
    * Returns the voters of each half that a demotion has left with an even size. The loss of half of
    * them stops the group, although most replicas may be up.
    */
-  List<Integer> getCriticalVoters() {
+  public List<Integer> getCriticalVoters() {
     int replicaCount = getReplicas().size();
     return getHalves()
         .filter(half -> half.size() % 2 == 0 && half.size() < replicaCount)
@@ -65,7 +65,7 @@ public record Electorate(
   }
 
   /** Returns whether every majority of either half has a voter that satisfies {@code predicate}. */
-  boolean intersectsEveryMajority(IntPredicate predicate) {
+  public boolean intersectsEveryMajority(IntPredicate predicate) {
     return getHalves().noneMatch(half -> Membership.hasMajority(half, predicate.negate()));
   }
 
@@ -79,7 +79,7 @@ public record Electorate(
   }
 
   /** Returns whether there are six replicas, and {@code predicate} holds for five. */
-  boolean lacksOnlySpareReplica(IntPredicate predicate) {
+  public boolean lacksOnlySpareReplica(IntPredicate predicate) {
     List<Integer> replicaIds = getReplicas();
     return replicaIds.size() == VOTER_COUNT_WITH_SPARE
         && replicaIds.stream().filter(id -> !predicate.test(id)).count() == 1;

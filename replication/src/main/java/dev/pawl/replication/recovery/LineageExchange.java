@@ -1,10 +1,10 @@
 package dev.pawl.replication.recovery;
 
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
 import dev.pawl.replication.log.ReplicaLog;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Lineage;
 import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.Message.LineageRequest;
 import dev.pawl.replication.transport.Message.LineageReset;
@@ -12,6 +12,7 @@ import dev.pawl.replication.transport.Message.LineageResponse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class LineageExchange {
   private record Link(int voterId, int followerId) {}
 
-  private final Group group;
+  private final LocalReplica group;
+  private final IntConsumer onPeerReady;
   private final HostContext host;
   private final ReplicaLog log;
 
@@ -36,14 +38,15 @@ public final class LineageExchange {
   private @Nullable Membership askedMembership;
   private long requiredWriteCount;
 
-  public LineageExchange(Group group) {
+  public LineageExchange(LocalReplica group, IntConsumer onPeerReady) {
     this.group = group;
+    this.onPeerReady = onPeerReady;
     host = group.host;
     log = group.log;
   }
 
   public void process() {
-    if (!host.isProvenRestartEnabled || !group.recovery.isNormal()) {
+    if (!host.isProvenRestartEnabled || !group.isNormal()) {
       return;
     }
     if (log.findLineage() == null) {
@@ -91,7 +94,7 @@ public final class LineageExchange {
    * Returns whether {@code voterId} has forgotten the lineage of a follower since that follower's
    * boot {@code bootId} began. If not, it asks that voter to.
    */
-  boolean requireReset(int voterId, int followerId, long bootId) {
+  public boolean requireReset(int voterId, int followerId, long bootId) {
     Long resetBootId = resetBootIdsByLink.get(new Link(voterId, followerId));
     if (!host.isProvenRestartEnabled || (resetBootId != null && resetBootId == bootId)) {
       return true;
@@ -135,7 +138,7 @@ public final class LineageExchange {
 
   public void onResponse(int peerId, LineageResponse response) {
     if (response.isWarm()) {
-      group.plannedStop.onPeerReady(peerId);
+      onPeerReady.accept(peerId);
     }
     Lineage lineage = findNormalLineage();
     if (lineage != null && response.round() == log.getLineageRound() && isUnknown(peerId)) {
@@ -170,6 +173,6 @@ public final class LineageExchange {
   }
 
   private @Nullable Lineage findNormalLineage() {
-    return group.recovery.isNormal() ? log.findLineage() : null;
+    return group.isNormal() ? log.findLineage() : null;
   }
 }

@@ -2,20 +2,23 @@ package dev.pawl.replication.recovery;
 
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaEvent;
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.election.Election;
+import dev.pawl.replication.election.QuorumRules;
+import dev.pawl.replication.election.QuorumRules.Verdict;
+import dev.pawl.replication.election.Takeover;
 import dev.pawl.replication.log.HardState;
 import dev.pawl.replication.log.ReplicaLog;
+import dev.pawl.replication.quorum.DiskEvidence;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.Lineage;
 import dev.pawl.replication.quorum.LogPosition;
-import dev.pawl.replication.quorum.QuorumRules;
-import dev.pawl.replication.quorum.QuorumRules.Verdict;
 import dev.pawl.replication.quorum.SettledMembership;
 import dev.pawl.replication.quorum.VoterState;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.snapshot.HistoryCopy;
 import dev.pawl.replication.transport.Envelope;
+import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.PollRequest;
 import dev.pawl.replication.transport.Message.PollResponse;
 import dev.pawl.replication.transport.Message.RecoveryTarget;
@@ -50,9 +53,12 @@ import org.jspecify.annotations.Nullable;
  * answers show that a poll would complete.
  */
 public final class Recovery {
-  private final Group group;
-  private final ReplicaLog log;
+  private final LocalReplica group;
   private final QuorumRules rules;
+  private final Election election;
+  private final Takeover takeover;
+  private final LineageExchange lineages;
+  private final ReplicaLog log;
   private final long startNanos;
   private final TermPoll poll = new TermPoll();
   private final Set<Electorate> pendingPolls = new LinkedHashSet<>();
@@ -73,10 +79,18 @@ public final class Recovery {
   /** The epoch of the override under which the poll's answers were collected, or 0. */
   private long overrideEpoch;
 
-  public Recovery(Group group) {
+  public Recovery(
+      LocalReplica group,
+      QuorumRules rules,
+      Election election,
+      Takeover takeover,
+      LineageExchange lineages) {
     this.group = group;
+    this.rules = rules;
+    this.election = election;
+    this.takeover = takeover;
+    this.lineages = lineages;
     log = group.log;
-    rules = group.quorumRules;
     startNanos = group.host.getNowNanos();
     if (log.getWal().hasLostCommits()) {
       log.setLostDataFlag();
@@ -155,7 +169,7 @@ public final class Recovery {
   public void succeedNormalReplica(long term, LogPosition lastPosition) {
     predecessorLastPosition = lastPosition;
     group.adoptTerm(term);
-    group.election.onPollCompleted();
+    election.onPollCompleted();
   }
 
   private boolean isNormalVoterFor(LogPosition candidateLast) {
@@ -261,11 +275,12 @@ public final class Recovery {
     if (isAwaitingDiskEvidence()) {
       return;
     }
-    if (request.lineageId() == Lineage.NO_ID && request.round() != RebuildPoll.ROUND) {
-      group.lineages.forgetPeer(envelope.senderId());
+    if (request.lineageId() == Lineage.NO_ID
+        && request.round() != Message.PollRequest.REBUILD_ROUND) {
+      lineages.forgetPeer(envelope.senderId());
     }
     Electorate confirmation =
-        group.lineages.isCurrent(envelope.senderId(), request.lineageId())
+        lineages.isCurrent(envelope.senderId(), request.lineageId())
             ? log.getMembership().getElectorate()
             : null;
     group.reply(
@@ -296,7 +311,7 @@ public final class Recovery {
       return;
     }
     if (isProofConfirmed()) {
-      group.election.onPollCompleted();
+      election.onPollCompleted();
       isBehindAfterProof = true;
       finish("has resumed from a proven restart");
       return;
@@ -342,7 +357,7 @@ public final class Recovery {
     Electorate electorate = proof.getStartElectorate();
     return normalNodeIds.stream().anyMatch(proof::hasConfirmationOf)
         || (!isAwaitingDiskEvidence()
-            && (group.id == ReplicaHost.CATALOG_GROUP_ID || isConfirmed(electorate))
+            && (group.id == Replica.CATALOG_GROUP_ID || isConfirmed(electorate))
             && (findMissingNodeIds(electorate.getVoters()).isEmpty()
                 || group.host.getNowNanos() - proof.getLastConfirmationNanos()
                     >= group.host.electionTimeoutNanos / 2));
@@ -412,7 +427,7 @@ public final class Recovery {
    * themselves. The catalog is never started again with an empty log.
    */
   private @Nullable Electorate findSettledElectorate() {
-    if (group.id == ReplicaHost.CATALOG_GROUP_ID
+    if (group.id == Replica.CATALOG_GROUP_ID
         || settledMembership == null
         || !settledMembership.voters().contains(group.host.nodeId)
         || !log.getMembership().voters().isEmpty()) {
@@ -439,8 +454,8 @@ public final class Recovery {
 
   private void tryCompletePoll(Electorate electorate) {
     if (!isConfirmed(electorate)
-        || group.takeover.isAwaitingArbiter(electorate)
-        || (group.takeover.findBound(electorate) != null && isSuperseded(electorate))
+        || takeover.isAwaitingArbiter(electorate)
+        || (takeover.findBound(electorate) != null && isSuperseded(electorate))
         || !getMissingNodeIds(electorate).isEmpty()
         || (isMajorityRecovering(electorate) && isAwaitingDiskEvidence())) {
       return;
@@ -468,7 +483,7 @@ public final class Recovery {
         && QuorumRules.isEveryParticipant(electorate, states, VoterState::isEmpty)) {
       group.restartAfterLoss(electorate, overrideEpoch);
     }
-    group.election.onPollCompleted();
+    election.onPollCompleted();
   }
 
   /** Returns what the poll's participants have answered so far, this replica among them. */

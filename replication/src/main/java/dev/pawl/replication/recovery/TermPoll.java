@@ -1,6 +1,6 @@
 package dev.pawl.replication.recovery;
 
-import dev.pawl.replication.quorum.QuorumRules;
+import dev.pawl.replication.election.QuorumRules;
 import dev.pawl.replication.quorum.VoterState;
 import dev.pawl.replication.transport.Message.PollResponse;
 import java.util.HashMap;

@@ -1,7 +1,8 @@
 package dev.pawl.replication.snapshot;
 
-import dev.pawl.replication.group.Group;
+import dev.pawl.replication.group.EntryFetcher;
 import dev.pawl.replication.quorum.LogPosition;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.FetchRequest;
@@ -24,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * at a time.
  */
 public final class FetchService {
-  private final Group group;
+  private final LocalReplica group;
   private boolean isReading;
   private boolean isExporting;
 
-  public FetchService(Group group) {
+  public FetchService(LocalReplica group) {
     this.group = group;
   }
 

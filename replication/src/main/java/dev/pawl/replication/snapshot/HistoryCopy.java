@@ -2,17 +2,15 @@ package dev.pawl.replication.snapshot;
 
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus;
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
-import dev.pawl.replication.group.Leader;
-import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.loop.HostContext;
+import dev.pawl.replication.loop.Peers;
 import dev.pawl.replication.quorum.LogPosition;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.Message.HistoryCoverage;
 import dev.pawl.replication.transport.Message.HistoryRequest;
 import dev.pawl.replication.transport.Message.HistoryResponse;
 import dev.pawl.replication.transport.Peer;
-import dev.pawl.replication.transport.Peers;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.HistoryGap;
@@ -40,7 +38,7 @@ public final class HistoryCopy {
 
   private static final long INCOMPLETE = -1;
 
-  private final Group group;
+  private final LocalReplica group;
   private final HostContext host;
 
   /** The result of the last search, or null before the first. */
@@ -64,7 +62,7 @@ public final class HistoryCopy {
   private boolean isAwaitingStorage;
   private boolean isClosed;
 
-  public HistoryCopy(Group group) {
+  public HistoryCopy(LocalReplica group) {
     this.group = group;
     host = group.host;
   }
@@ -75,7 +73,7 @@ public final class HistoryCopy {
    */
   public boolean isPending() {
     return host.isHistoryCopyEnabled
-        && group.id != ReplicaHost.CATALOG_GROUP_ID
+        && group.id != Replica.CATALOG_GROUP_ID
         && !isComplete()
         && getWal().hasSpaceForHistory();
   }
@@ -112,7 +110,7 @@ public final class HistoryCopy {
     if (round != null && gap != null) {
       onTimeout(round, gap);
     } else if (isPending()
-        && group.recovery.isNormal()
+        && group.isNormal()
         && group.log.getCommitIndex() > 0
         && (gap == null || host.runningHistoryCopy == null)) {
       findGap();
@@ -202,9 +200,8 @@ public final class HistoryCopy {
 
   /** A request names the entry after the gap, which an idle group appends only when asked. */
   private void requestSuccessor(HistoryGap found) {
-    Leader leader = group.getLeader();
-    if (leader != null) {
-      leader.requestEntryAfter(found.successorIndex() - 1);
+    if (group.isLeader()) {
+      group.requestEntryAfter(found.successorIndex() - 1);
       group.activate();
     } else if (group.getLeaderId() != Replica.NO_NODE) {
       sendRequest(group.getLeaderId(), found);
@@ -310,7 +307,7 @@ public final class HistoryCopy {
       return received;
     }
     long leaderMillis = host.scheduler.getEpochMillis();
-    if (group.getLeader() == null && group.getLeaderId() != Replica.NO_NODE) {
+    if (!group.isLeader() && group.getLeaderId() != Replica.NO_NODE) {
       leaderMillis = peers.findEpochMillis(group.getLeaderId()).orElse(leaderMillis);
     }
     long lagMillis = leaderMillis - sourceMillis;

@@ -1,7 +1,7 @@
 package dev.pawl.replication.snapshot;
 
 import dev.pawl.replication.Replica;
-import dev.pawl.replication.group.Group;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Message.HistoryCoverage;
 import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.LogEntry;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * chunk ends the round, unless release 0.2.0 has stored some of its entries without their inputs.
  */
 final class HistoryRound {
-  private final Group group;
+  private final LocalReplica group;
   private final Queue<Integer> sourceIds = new ArrayDeque<>();
 
   /** The members that may have what the answers so far lack: unasked, silent or behind. */
@@ -29,13 +29,13 @@ final class HistoryRound {
   private HistoryChunk chunk = HistoryChunk.EMPTY;
   private boolean hasCompleteSource;
 
-  HistoryRound(Group group, int preferredId) {
+  HistoryRound(LocalReplica group, int preferredId) {
     this.group = group;
     List<Integer> memberIds = group.log.getMembership().getAllMembers();
     awaitedIds = new HashSet<>(memberIds);
     awaitedIds.removeIf(id -> id == group.host.nodeId || group.host.peers.get(id).isHistoryLost);
     // Below cluster version 4, the former replica of a move is no member.
-    Stream.concat(memberIds.stream(), group.demotionRules.getSettledVoters().stream().sorted())
+    Stream.concat(memberIds.stream(), group.getSettledVoters().stream().sorted())
         .distinct()
         .filter(id -> id != group.host.nodeId)
         .sorted(

@@ -1,7 +1,7 @@
 package dev.pawl.replication.snapshot;
 
-import dev.pawl.replication.group.Group;
 import dev.pawl.replication.log.ReplicaLog;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.Message.SnapshotChunk;
 import dev.pawl.replication.transport.Message.SnapshotResponse;
@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Stages the snapshots of one term's leader. Nothing changes until the last chunk has arrived. */
 public final class SnapshotReceiver {
-  private final Group group;
+  private final LocalReplica group;
   private SnapshotStore.@Nullable SnapshotSink sink;
   private long transferId;
   private long nextSequence;
   private boolean isWriting;
 
-  public SnapshotReceiver(Group group) {
+  public SnapshotReceiver(LocalReplica group) {
     this.group = group;
   }
 
@@ -24,7 +24,7 @@ public final class SnapshotReceiver {
   public void onChunk(Envelope envelope, SnapshotChunk chunk, long verifiedIndex) {
     boolean isNeeded = isNeeded(chunk, verifiedIndex);
     if (!isNeeded || chunk.rows().isEmpty()) {
-      group.recovery.onSnapshotRequestAnswered();
+      group.onSnapshotRequestAnswered();
     }
     if (chunk.transferId() > transferId) {
       abort();

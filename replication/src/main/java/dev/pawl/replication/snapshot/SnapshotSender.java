@@ -1,9 +1,9 @@
 package dev.pawl.replication.snapshot;
 
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
 import dev.pawl.replication.log.SnapshotMetadata;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.LogPosition;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.SnapshotChunk;
 import dev.pawl.replication.transport.Message.SnapshotResponse;
@@ -25,7 +25,7 @@ public final class SnapshotSender {
   /** How long a transfer waits for a flush that reaches {@link #minTerm}. */
   private static final long MIN_TERM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private final Group group;
+  private final LocalReplica group;
   private final HostContext host;
   private final Consumer<Message> follower;
   private final long transferId;
@@ -49,7 +49,7 @@ public final class SnapshotSender {
   private boolean isFinished;
 
   public SnapshotSender(
-      Group group,
+      LocalReplica group,
       Consumer<Message> follower,
       boolean isForced,
       boolean isShrinking,

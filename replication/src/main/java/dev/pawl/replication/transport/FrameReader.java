@@ -2,8 +2,7 @@ package dev.pawl.replication.transport;
 
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.protocol.wire.WireReader;
-import dev.pawl.replication.host.StallStatus;
-import dev.pawl.replication.log.EntryTypes;
+import dev.pawl.replication.EntryTypes;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.Membership;

@@ -1,7 +1,6 @@
 package dev.pawl.replication.transport;
 
 import dev.pawl.protocol.wire.WireWriter;
-import dev.pawl.replication.host.StallStatus;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.Lineage;
 import dev.pawl.replication.quorum.Membership;
@@ -82,7 +81,7 @@ public final class FrameWriter {
   private boolean isDeferrable = true;
 
   /** Returns the size of the messages added so far. */
-  int getSizeBytes() {
+  public int getSizeBytes() {
     return fields.getSize() + payloadBytes;
   }
 

@@ -1,14 +1,14 @@
 package dev.pawl.replication.transport;
 
 import dev.pawl.replication.Replica;
+import dev.pawl.replication.election.Ballot;
 import dev.pawl.replication.election.Takeover;
-import dev.pawl.replication.host.PlannedStop;
-import dev.pawl.replication.quorum.Ballot;
+import dev.pawl.replication.group.PlannedStop;
+import dev.pawl.replication.group.ProxyPoll;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.Lineage;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.quorum.VoterState;
-import dev.pawl.replication.recovery.ProxyPoll;
 import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.LogEntry;
@@ -54,6 +54,9 @@ public sealed interface Message {
    *     dev.pawl.replication.recovery.RestartProof}
    */
   record PollRequest(long round, long membershipVersion, long lineageId) implements Message {
+    /** Asks whether a damaged replica may be rebuilt. It precedes every round of a term poll. */
+    public static final long REBUILD_ROUND = 0;
+
     public PollRequest(long round, long membershipVersion) {
       this(round, membershipVersion, Lineage.NO_ID);
     }

@@ -1,15 +1,15 @@
 package dev.pawl.replication.transport;
 
-import dev.pawl.replication.election.HandoverPacer;
-import dev.pawl.replication.group.Scheduler;
-import dev.pawl.replication.host.StallStatus;
-import dev.pawl.replication.log.WalSyncer;
+import dev.pawl.replication.loop.HandoverPacer;
+import dev.pawl.replication.loop.Peers;
+import dev.pawl.replication.loop.Scheduler;
+import dev.pawl.replication.loop.WalSyncer;
 import dev.pawl.replication.snapshot.HistoryCopy;
 
 /** What a host knows about another node, across all groups. */
 public final class Peer {
   public final int nodeId;
-  final FrameWriter outbox = new FrameWriter();
+  public final FrameWriter outbox = new FrameWriter();
 
   /** The bytes of entries that were sent to this node and are not yet durable there. */
   public long inFlightBytes;
@@ -56,18 +56,18 @@ public final class Peer {
   public long stoppingSinceNanos;
 
   /** The node's wall clock minus the local monotonic clock, if {@link #hasSentClock}. */
-  long clockOffsetMillis;
+  public long clockOffsetMillis;
 
-  boolean hasSentClock;
+  public boolean hasSentClock;
 
   /** See {@link Peers#resumeClockTrust}. */
-  boolean hasResumedClockVote;
+  public boolean hasResumedClockVote;
 
   /** The local monotonic time at which {@link #clockOffsetMillis} was measured. */
-  long clockReadAtMillis;
+  public long clockReadAtMillis;
 
   /** The {@link Scheduler} time at which the local clock was last trusted with this node's vote. */
-  long clockVotedAtNanos;
+  public long clockVotedAtNanos;
 
   /** The {@link Scheduler} time until which an operator's override excludes this node. */
   public long excludedUntilNanos;

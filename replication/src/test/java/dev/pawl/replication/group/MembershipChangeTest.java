@@ -4,11 +4,11 @@ import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.replication.HashChainMachine;
+import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.TestCluster;
 import dev.pawl.replication.TestNode;
-import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.Membership;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -144,7 +144,7 @@ class MembershipChangeTest {
 
   @Test
   void catalogGrowsFromOneVoterToFiveVotersAndManyLearners() {
-    int catalog = ReplicaHost.CATALOG_GROUP_ID;
+    int catalog = Replica.CATALOG_GROUP_ID;
     TestCluster large = new TestCluster(1, 100, ReplicationConfig.DEFAULT);
     TestNode first = large.getNode(1);
     large.bootstrap(catalog, List.of(first));

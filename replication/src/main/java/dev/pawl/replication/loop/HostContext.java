@@ -1,22 +1,15 @@
-package dev.pawl.replication.group;
+package dev.pawl.replication.loop;
 
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.StateMachine;
-import dev.pawl.replication.election.HandoverPacer;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.log.EntryCache;
-import dev.pawl.replication.log.LogReadLimit;
-import dev.pawl.replication.log.WalSyncer;
 import dev.pawl.replication.quorum.Arbiter;
+import dev.pawl.replication.quorum.DiskEvidence;
 import dev.pawl.replication.quorum.Lineage;
-import dev.pawl.replication.quorum.Overrides;
-import dev.pawl.replication.recovery.DiskEvidence;
-import dev.pawl.replication.snapshot.CatchUpThrottle;
-import dev.pawl.replication.snapshot.HistoryCopy;
 import dev.pawl.replication.transport.PeerTransport;
-import dev.pawl.replication.transport.Peers;
 import dev.pawl.storage.Storage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +26,7 @@ public final class HostContext {
   public final long electionTimeoutNanos;
 
   /** The time without progress after which a leader or a disk counts as failed. */
-  final long maxStallNanos;
+  public final long maxStallNanos;
 
   /** The size of one append message or log read. */
   public final int chunkBytes;
@@ -43,17 +36,17 @@ public final class HostContext {
 
   public final RandomGenerator random;
   public final Storage storage;
-  final StateMachine.Factory stateMachineFactory;
-  final ReplicaListener listener;
+  public final StateMachine.Factory stateMachineFactory;
+  public final ReplicaListener listener;
   public final Scheduler scheduler;
   public final WalSyncer walSyncer;
   public final HandoverPacer handoverPacer;
   public final Peers peers;
   public final CatchUpThrottle catchUpThrottle;
-  final FlushQueue flushQueue;
+  public final FlushQueue flushQueue;
 
   /** On a full volume, flushes that free space do not queue behind those that wait for it. */
-  final FlushQueue deletionFlushQueue;
+  public final FlushQueue deletionFlushQueue;
 
   public final LogReadLimit logReadLimit;
   public final Overrides overrides;
@@ -84,7 +77,7 @@ public final class HostContext {
   public boolean isProvenRestartEnabled;
 
   /** The one copy in progress, which bounds their memory and bandwidth. */
-  public @Nullable HistoryCopy runningHistoryCopy;
+  public @Nullable Object runningHistoryCopy;
 
   public DiskEvidence diskEvidence = DiskEvidence.NONE;
 

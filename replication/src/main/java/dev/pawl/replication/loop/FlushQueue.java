@@ -1,4 +1,4 @@
-package dev.pawl.replication.group;
+package dev.pawl.replication.loop;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * store is behind. A batch is a copy of its instances, so after a burst of changes the batches of
  * all groups together could be as large as the memory budget.
  */
-final class FlushQueue {
+public final class FlushQueue {
   private final long maxUnwrittenBytes;
-  private final SequencedSet<Group> waitingGroups = new LinkedHashSet<>();
-  private @Nullable Group collectingGroup;
+  private final SequencedSet<HostedGroup> waitingGroups = new LinkedHashSet<>();
+  private @Nullable HostedGroup collectingGroup;
   private long unwrittenBytes;
 
   FlushQueue(long maxUnwrittenBytes) {
@@ -20,7 +20,7 @@ final class FlushQueue {
   }
 
   /** Returns whether {@code group} may collect now. Otherwise it is activated when it may. */
-  boolean tryBegin(Group group) {
+  public boolean tryBegin(HostedGroup group) {
     waitingGroups.add(group);
     if (!hasCapacity() || !waitingGroups.getFirst().equals(group)) {
       return false;
@@ -30,7 +30,7 @@ final class FlushQueue {
   }
 
   /** Ends a group's wait or its collection, if it has either. */
-  void remove(Group group) {
+  public void remove(HostedGroup group) {
     waitingGroups.remove(group);
     if (group.equals(collectingGroup)) {
       collectingGroup = null;
@@ -39,7 +39,7 @@ final class FlushQueue {
   }
 
   /** Counts the batches that the store has been given and has not written; may be negative. */
-  void addUnwrittenBytes(long bytes) {
+  public void addUnwrittenBytes(long bytes) {
     unwrittenBytes += bytes;
     activateNext();
   }

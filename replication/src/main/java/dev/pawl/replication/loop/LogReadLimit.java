@@ -1,6 +1,5 @@
-package dev.pawl.replication.log;
+package dev.pawl.replication.loop;
 
-import dev.pawl.replication.group.Group;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,11 +13,11 @@ public final class LogReadLimit {
   private static final int MIN_READ_COUNT = 2;
   private static final int WINDOW_BYTES_PER_READ = 1 << 20;
 
-  private final Set<Group> waitingGroups = new LinkedHashSet<>();
+  private final Set<HostedGroup> waitingGroups = new LinkedHashSet<>();
   private final int maxReadCount;
 
   /** Has one element for each read. */
-  private final List<Group> readingGroups = new ArrayList<>();
+  private final List<HostedGroup> readingGroups = new ArrayList<>();
 
   /** {@code windowBytes} reflects the size of the heap. */
   public LogReadLimit(int windowBytes) {
@@ -26,7 +25,7 @@ public final class LogReadLimit {
   }
 
   /** Returns whether {@code group} may read now. Otherwise it is activated when a read ends. */
-  boolean tryBeginRead(Group group) {
+  public boolean tryBeginRead(HostedGroup group) {
     if (readingGroups.size() == maxReadCount) {
       waitingGroups.add(group);
       return false;
@@ -35,19 +34,19 @@ public final class LogReadLimit {
     return true;
   }
 
-  void endRead(Group group) {
+  public void endRead(HostedGroup group) {
     readingGroups.remove(group);
     activateWaitingGroups();
   }
 
   /** A read that finds damage has no callback, and its group is closed instead. */
-  public void endAllReads(Group group) {
+  public void endAllReads(HostedGroup group) {
     readingGroups.removeIf(group::equals);
     activateWaitingGroups();
   }
 
   private void activateWaitingGroups() {
-    waitingGroups.forEach(Group::activate);
+    waitingGroups.forEach(HostedGroup::activate);
     waitingGroups.clear();
   }
 }

@@ -1,9 +1,7 @@
-package dev.pawl.replication.host;
+package dev.pawl.replication.group;
 
 import dev.pawl.replication.Replica;
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
-import dev.pawl.replication.group.Leader;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Membership;
 import java.util.HashSet;
 import java.util.Set;
@@ -30,7 +28,7 @@ public final class PlannedStop {
   }
 
   /** Returns whether no handover, demotion or promotion is still to be expected. */
-  boolean prepare() {
+  public boolean prepare() {
     Membership membership = group.log.getMembership();
     Leader leader = group.getLeader();
     if (leader != null) {

@@ -1,7 +1,7 @@
-package dev.pawl.replication.host;
+package dev.pawl.replication.loop;
 
 import dev.pawl.protocol.time.Clock;
-import dev.pawl.replication.group.Scheduler;
+import dev.pawl.replication.transport.StallStatus;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -85,7 +85,7 @@ public final class StallMonitor {
   }
 
   /** Returns the total length of the stalls since the previous turn began. */
-  long beginTurn(long nowNanos) {
+  public long beginTurn(long nowNanos) {
     if (nowNanos >= nextCpuSampleNanos) {
       sampledCpuNanos = clock.getThreadCpuNanos();
       nextCpuSampleNanos = nowNanos + CPU_SAMPLE_INTERVAL_NANOS;

@@ -1,8 +1,6 @@
-package dev.pawl.replication.quorum;
+package dev.pawl.replication.group;
 
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.Leader;
-import dev.pawl.replication.group.Replicator;
+import dev.pawl.replication.quorum.Membership;
 import java.util.List;
 import java.util.Set;
 

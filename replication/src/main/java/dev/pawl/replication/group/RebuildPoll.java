@@ -1,9 +1,8 @@
-package dev.pawl.replication.recovery;
+package dev.pawl.replication.group;
 
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.Leader;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.transport.Envelope;
+import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.PollRequest;
 import dev.pawl.replication.transport.Message.PollResponse;
 import java.util.HashMap;
@@ -20,9 +19,6 @@ import java.util.Set;
  * and only under an undamaged leader: a snapshot of a damaged one would empty that too.
  */
 public final class RebuildPoll {
-  /** Precedes every round of a {@link TermPoll}. */
-  public static final long ROUND = 0;
-
   /** A majority of three must remain. */
   private static final int MIN_OTHER_VOTER_COUNT = 2;
 
@@ -61,7 +57,9 @@ public final class RebuildPoll {
         otherIds.forEach(
             id ->
                 group.send(
-                    id, Envelope.UNKNOWN_BOOT, new PollRequest(ROUND, membership.version())));
+                    id,
+                    Envelope.UNKNOWN_BOOT,
+                    new PollRequest(Message.PollRequest.REBUILD_ROUND, membership.version())));
         if (leader != null && otherIds.stream().anyMatch(this::isDamaged)) {
           leader
               .getHandover()

@@ -1,9 +1,10 @@
-package dev.pawl.replication.quorum;
+package dev.pawl.replication.election;
 
-import dev.pawl.replication.election.Takeover;
-import dev.pawl.replication.group.Group;
+import dev.pawl.replication.election.QuorumRules.Verdict;
 import dev.pawl.replication.log.ReplicaLog;
-import dev.pawl.replication.quorum.QuorumRules.Verdict;
+import dev.pawl.replication.quorum.Electorate;
+import dev.pawl.replication.quorum.VoterState;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Message.TakeoverBound;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,10 +36,10 @@ public final class Ballot {
   private final Set<Integer> answeredIds = new HashSet<>();
   private boolean hasCatalogVote;
 
-  public Ballot(Group group) {
+  public Ballot(LocalReplica group, QuorumRules rules) {
     candidateId = group.host.nodeId;
     log = group.log;
-    rules = group.quorumRules;
+    this.rules = rules;
     electorate = rules.getCampaignElectorate();
   }
 

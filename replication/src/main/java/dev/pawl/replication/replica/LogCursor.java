@@ -1,6 +1,5 @@
-package dev.pawl.replication.log;
+package dev.pawl.replication.replica;
 
-import dev.pawl.replication.group.Group;
 import dev.pawl.storage.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ public final class LogCursor {
   /** A read must exceed what the log gains meanwhile, or its reader never catches up. */
   private static final int READ_BYTES_PER_GROWTH_BYTE = 8;
 
-  private final Group group;
+  private final LocalReplica group;
   private final int chunkBytes;
   private List<LogEntry> chunk = List.of();
   private List<LogEntry> nextChunk = List.of();
@@ -30,7 +29,7 @@ public final class LogCursor {
   /** How much the log grew during one of the last reads. */
   private long growthBytes;
 
-  public LogCursor(Group group, int chunkBytes) {
+  public LogCursor(LocalReplica group, int chunkBytes) {
     this.group = group;
     this.chunkBytes = chunkBytes;
   }

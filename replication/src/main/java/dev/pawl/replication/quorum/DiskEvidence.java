@@ -1,4 +1,4 @@
-package dev.pawl.replication.recovery;
+package dev.pawl.replication.quorum;
 
 import java.util.List;
 import java.util.function.IntPredicate;

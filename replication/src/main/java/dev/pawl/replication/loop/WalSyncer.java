@@ -1,7 +1,5 @@
-package dev.pawl.replication.log;
+package dev.pawl.replication.loop;
 
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.Scheduler;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.storage.Storage;
 import java.util.ArrayDeque;
@@ -15,7 +13,7 @@ public final class WalSyncer {
   private final Storage storage;
   private final Scheduler scheduler;
   private final long sampleLifetimeNanos;
-  private final Set<Group> writtenGroups = new LinkedHashSet<>();
+  private final Set<HostedGroup> writtenGroups = new LinkedHashSet<>();
   private final ArrayDeque<Long> pendingStartNanos = new ArrayDeque<>();
   private long writtenBytes;
   private long durableBytes;
@@ -32,11 +30,11 @@ public final class WalSyncer {
     this.sampleLifetimeNanos = sampleLifetimeNanos;
   }
 
-  public void add(Group group) {
+  public void add(HostedGroup group) {
     writtenGroups.add(group);
   }
 
-  void onAppended(int sizeBytes) {
+  public void onAppended(int sizeBytes) {
     writtenBytes += sizeBytes;
   }
 
@@ -51,7 +49,7 @@ public final class WalSyncer {
     }
     List<Runnable> callbacks = new ArrayList<>(writtenGroups.size());
     boolean hasSoleVoter = false;
-    for (Group group : writtenGroups) {
+    for (HostedGroup group : writtenGroups) {
       hasSoleVoter |= group.isSoleVoter();
       callbacks.add(group.prepareSync());
     }

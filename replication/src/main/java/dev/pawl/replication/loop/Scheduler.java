@@ -1,9 +1,8 @@
-package dev.pawl.replication.group;
+package dev.pawl.replication.loop;
 
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.time.MonotonicTime;
-import dev.pawl.replication.host.StallMonitor;
-import dev.pawl.replication.host.StallStatus;
+import dev.pawl.replication.transport.StallStatus;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -19,8 +18,8 @@ import java.util.Set;
 public final class Scheduler {
   private final Clock clock;
   private final long heartbeatIntervalNanos;
-  private final ArrayDeque<Group> activeGroups = new ArrayDeque<>();
-  private final Set<Group> sleepingGroups = new LinkedHashSet<>();
+  private final ArrayDeque<HostedGroup> activeGroups = new ArrayDeque<>();
+  private final Set<HostedGroup> sleepingGroups = new LinkedHashSet<>();
   private final StallMonitor stallMonitor;
   private MonotonicTime monotonicTime;
   private long nowNanos;
@@ -54,7 +53,7 @@ public final class Scheduler {
   }
 
   /** Returns the clock's reading at the last {@link #readClock}. */
-  MonotonicTime getMonotonicTime() {
+  public MonotonicTime getMonotonicTime() {
     return monotonicTime;
   }
 
@@ -78,17 +77,17 @@ public final class Scheduler {
   }
 
   /** Returns the next time that is a multiple of {@code intervalNanos} for all loops of a node. */
-  long getNextMultipleNanos(long intervalNanos) {
+  public long getNextMultipleNanos(long intervalNanos) {
     return nowNanos + intervalNanos - Math.floorMod(monotonicTime.getNanos(), intervalNanos);
   }
 
   /** Adds a group that is not queued yet to the next turn. */
-  void enqueue(Group group) {
+  public void enqueue(HostedGroup group) {
     activeGroups.add(group);
   }
 
   /** Activates {@code group} no later than {@code timeNanos}. It may be earlier, and only once. */
-  public void wakeAt(Group group, long timeNanos) {
+  public void wakeAt(HostedGroup group, long timeNanos) {
     // A heartbeat activates every group that has a timeout before the next one.
     if (timeNanos < nextHeartbeatNanos) {
       sleepingGroups.add(group);
@@ -99,14 +98,14 @@ public final class Scheduler {
   /** Activates the groups whose time has come, and returns the number of active groups. */
   public int beginTurn() {
     if (nowNanos >= nextWakeNanos) {
-      sleepingGroups.forEach(Group::activate);
+      sleepingGroups.forEach(HostedGroup::activate);
       sleepingGroups.clear();
       nextWakeNanos = Long.MAX_VALUE;
     }
     return activeGroups.size();
   }
 
-  public Group dequeue() {
+  public HostedGroup dequeue() {
     return activeGroups.remove();
   }
 

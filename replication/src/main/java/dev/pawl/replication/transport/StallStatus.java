@@ -1,4 +1,6 @@
-package dev.pawl.replication.host;
+package dev.pawl.replication.transport;
+
+import dev.pawl.replication.loop.StallMonitor;
 
 /**
  * What a {@link StallMonitor} has measured. Every frame carries its sender's.

@@ -1,10 +1,11 @@
-package dev.pawl.replication.transport;
+package dev.pawl.replication.loop;
 
 import dev.pawl.protocol.time.Clock;
-import dev.pawl.replication.election.HandoverPacer;
-import dev.pawl.replication.group.Scheduler;
-import dev.pawl.replication.log.WalSyncer;
 import dev.pawl.replication.quorum.Membership;
+import dev.pawl.replication.transport.Envelope;
+import dev.pawl.replication.transport.FrameReader;
+import dev.pawl.replication.transport.Peer;
+import dev.pawl.replication.transport.PeerTransport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
-package dev.pawl.replication.recovery;
+package dev.pawl.replication.group;
 
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.Leader;
 import dev.pawl.replication.quorum.Electorate;
 import dev.pawl.replication.quorum.Lineage;
 import dev.pawl.replication.transport.Message.RecoveryTarget;
@@ -12,8 +10,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's {@link TermPoll} on behalf of one boot of a follower that cannot reach every voter,
- * for example because a voter's certificate has expired.
+ * A leader's {@link dev.pawl.replication.recovery.TermPoll} on behalf of one boot of a follower
+ * that cannot reach every voter, for example because a voter's certificate has expired.
  *
  * <p>The leader notes the boot of each other voter, and all of those boots then confirm a new round
  * as normal replicas. So at one moment after the follower's start, all were running with no higher

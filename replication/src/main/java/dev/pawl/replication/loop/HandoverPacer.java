@@ -1,6 +1,5 @@
-package dev.pawl.replication.election;
+package dev.pawl.replication.loop;
 
-import dev.pawl.replication.group.Scheduler;
 import dev.pawl.replication.transport.Peer;
 import java.util.concurrent.TimeUnit;
 

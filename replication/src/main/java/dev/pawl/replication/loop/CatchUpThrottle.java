@@ -1,7 +1,5 @@
-package dev.pawl.replication.snapshot;
+package dev.pawl.replication.loop;
 
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -47,7 +45,7 @@ public final class CatchUpThrottle {
   }
 
   /** Takes {@code byteCount} from the budget, or schedules {@code group} to try again. */
-  public boolean tryAcquireBytes(Group group, int byteCount) {
+  public boolean tryAcquireBytes(HostedGroup group, int byteCount) {
     long nowNanos = scheduler.getNowNanos();
     double refillBytes = (nowNanos - refillNanos) / 1e9 * bytesPerSecond;
     availableBytes = Math.min(availableBytes + refillBytes, BURST_SECONDS * maxBytesPerSecond);
@@ -69,7 +67,7 @@ public final class CatchUpThrottle {
   }
 
   /** Takes one of the few transfer permits, or schedules {@code group} to try again. */
-  boolean tryAcquireTransfer(Group group) {
+  public boolean tryAcquireTransfer(HostedGroup group) {
     if (transferCount == MAX_TRANSFER_COUNT) {
       scheduleRetry(group);
       return false;
@@ -78,7 +76,7 @@ public final class CatchUpThrottle {
     return true;
   }
 
-  void releaseTransfer() {
+  public void releaseTransfer() {
     transferCount--;
   }
 
@@ -88,7 +86,7 @@ public final class CatchUpThrottle {
         Math.clamp(bytesPerSecond * factor, maxBytesPerSecond / RATE_RANGE, maxBytesPerSecond);
   }
 
-  private void scheduleRetry(Group group) {
+  private void scheduleRetry(HostedGroup group) {
     scheduler.wakeAt(group, scheduler.getNowNanos() + RETRY_NANOS);
   }
 }

@@ -1,10 +1,11 @@
-package dev.pawl.replication.quorum;
+package dev.pawl.replication.election;
 
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.replication.TestCluster;
 import dev.pawl.replication.TestNode;
+import dev.pawl.replication.quorum.Role;
 import dev.pawl.replication.transport.Message.VotePhase;
 import dev.pawl.replication.transport.Message.VoteRequest;
 import org.junit.jupiter.api.Test;

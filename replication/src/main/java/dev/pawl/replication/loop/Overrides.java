@@ -1,7 +1,7 @@
-package dev.pawl.replication.quorum;
+package dev.pawl.replication.loop;
 
-import dev.pawl.replication.group.HostContext;
-import dev.pawl.replication.host.ReplicaHost;
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.quorum.OperatorOverride;
 import dev.pawl.replication.transport.Peer;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class Overrides {
   }
 
   /** Returns the epoch of the override in force for a group, or 0 if there is none. */
-  long getEpoch(int groupId) {
+  public long getEpoch(int groupId) {
     return latest != null
             && host.getNowNanos() < expiryNanos
             && coversReplica(latest.historyEpoch(), groupId)
@@ -73,16 +73,16 @@ public final class Overrides {
     return latest != null && !latest.survivingGroupIds().contains(groupId);
   }
 
-  long getAgeNanos() {
+  public long getAgeNanos() {
     return host.getNowNanos() - startNanos;
   }
 
   /** Returns the running nodes that may hold an entry of the group, whether or not they vote. */
-  List<Integer> getHolderIds(int groupId) {
+  public List<Integer> getHolderIds(int groupId) {
     if (latest == null) {
       return List.of();
     }
-    return groupId == ReplicaHost.CATALOG_GROUP_ID
+    return groupId == Replica.CATALOG_GROUP_ID
         ? latest.runningNodeIds()
         : latest.holderIdsByGroupId().getOrDefault(groupId, List.of());
   }
@@ -92,7 +92,7 @@ public final class Overrides {
     return nodeId != host.nodeId && host.getNowNanos() < host.peers.get(nodeId).excludedUntilNanos;
   }
 
-  boolean isLossAccepted(int groupId, int nodeId) {
+  public boolean isLossAccepted(int groupId, int nodeId) {
     Peer peer = host.peers.get(nodeId);
     return host.getNowNanos() < peer.lossAcceptedUntilNanos
         && coversReplica(peer.lossAcceptedEpoch, groupId);

@@ -1,9 +1,8 @@
-package dev.pawl.replication.snapshot;
+package dev.pawl.replication.group;
 
 import dev.pawl.replication.Replica;
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.Replicator;
 import dev.pawl.replication.quorum.LogPosition;
+import dev.pawl.replication.snapshot.FetchService;
 import dev.pawl.replication.transport.Message.FetchRequest;
 import dev.pawl.replication.transport.Message.FetchResponse;
 import java.util.ArrayDeque;

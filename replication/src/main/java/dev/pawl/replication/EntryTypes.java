@@ -1,4 +1,4 @@
-package dev.pawl.replication.log;
+package dev.pawl.replication;
 
 import dev.pawl.replication.quorum.Membership;
 

@@ -1,7 +1,12 @@
-package dev.pawl.replication.quorum;
+package dev.pawl.replication.election;
 
-import dev.pawl.replication.election.Takeover;
-import dev.pawl.replication.group.Group;
+import dev.pawl.replication.loop.Overrides;
+import dev.pawl.replication.quorum.Electorate;
+import dev.pawl.replication.quorum.HistoryEpochs;
+import dev.pawl.replication.quorum.OperatorOverride;
+import dev.pawl.replication.quorum.SettledMembership;
+import dev.pawl.replication.quorum.VoterState;
+import dev.pawl.replication.replica.LocalReplica;
 import dev.pawl.replication.transport.Message;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +50,14 @@ public final class QuorumRules {
 
   private static final int LEARNER_DELAY_IN_ELECTION_TIMEOUTS = 2;
 
-  private final Group group;
+  private final LocalReplica group;
+  private final Takeover takeover;
   private final Overrides overrides;
   private SettledMembership settled = SettledMembership.INITIAL;
 
-  public QuorumRules(Group group) {
+  public QuorumRules(LocalReplica group, Takeover takeover) {
     this.group = group;
+    this.takeover = takeover;
     overrides = group.host.overrides;
   }
 
@@ -98,15 +105,13 @@ public final class QuorumRules {
 
   /** Returns the replicas that a restart quorum needs. */
   public List<Integer> getRequiredVoterIds(Electorate electorate) {
-    return (group.takeover.mayBeLost(electorate)
-            ? electorate.getReplicas()
-            : electorate.getVoters())
+    return (takeover.mayBeLost(electorate) ? electorate.getReplicas() : electorate.getVoters())
         .stream().filter(id -> !isExcluded(id)).toList();
   }
 
   /** Returns the nodes that a candidate asks. */
   public List<Integer> getAskedNodeIds(Electorate electorate) {
-    Message.TakeoverBound bound = group.takeover.findBound(electorate);
+    Message.TakeoverBound bound = takeover.findBound(electorate);
     return Stream.of(
             getConsultedNodeIds(electorate),
             electorate.demoted(),
@@ -144,8 +149,7 @@ public final class QuorumRules {
   /** Judges the answers to a term poll, this replica's own among them, by node id. */
   public Verdict judgePoll(Electorate electorate, Map<Integer, VoterState> states) {
     if (electorate.hasRestartQuorum(states::containsKey)
-        && (!group.takeover.mayBeLost(electorate)
-            || states.keySet().containsAll(electorate.demoted()))
+        && (!takeover.mayBeLost(electorate) || states.keySet().containsAll(electorate.demoted()))
         && coversCommittedEntries(electorate, states, _ -> false)) {
       return Verdict.SUFFICIENT;
     }
@@ -282,7 +286,7 @@ public final class QuorumRules {
   /** A joining replica that has won under the override holds all that the group still has. */
   private boolean isFlagWaived(int nodeId) {
     return isLossAccepted(nodeId)
-        || (nodeId == group.host.nodeId && group.getLeader() != null && isOverrideTerm());
+        || (nodeId == group.host.nodeId && group.isLeader() && isOverrideTerm());
   }
 
   private boolean isExcluded(int nodeId) {

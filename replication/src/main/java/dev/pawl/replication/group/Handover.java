@@ -1,10 +1,8 @@
-package dev.pawl.replication.election;
+package dev.pawl.replication.group;
 
 import dev.pawl.replication.ReplicaEvent;
-import dev.pawl.replication.group.Group;
-import dev.pawl.replication.group.HostContext;
-import dev.pawl.replication.group.Leader;
-import dev.pawl.replication.group.Replicator;
+import dev.pawl.replication.loop.HandoverPacer;
+import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.transport.Message.TimeoutNow;
 import dev.pawl.replication.transport.Peer;
