@@ -55,5 +55,5 @@ Records of those 5 s remain dead letters. The ends are not stored, so a new owne
 
 - **kafka-unsampled-reuse.** If retention has dropped everything up to the checkpoint, no reader can tell. But if compaction has removed only the sampled records, a hash of every record could, so this is a known issue and no contract. [Since fixed](kafka-compacted-positions.md).
 - **kafka-uncounted-range.** Release 0.2.0 stored no counts, so a second read takes each marker or aborted record in its range for a compacted one. Classifying each gap as above costs two consumers per transaction.
-  Storing the counts after an accepted error would end the repeats, but would hide real compaction from a later restore of an older backup.
-- A second read makes dead letters of the records of a stream that was removed before cluster version 4. Release 0.2.0 did not record whether a stream was removed or lost.
+  Storing the counts after an accepted error would end the repeats, but would hide real compaction from a later restore of an older backup. [Since fixed](kafka-batch-headers.md).
+- A second read makes dead letters of the records of a stream that was removed before cluster version 4. Release 0.2.0 did not record whether a stream was removed or lost. That is neither a loss nor a wrong answer: each letter says `OUTCOME_UNKNOWN`, nothing is applied twice, and skipping them would hide a lost stream's records.

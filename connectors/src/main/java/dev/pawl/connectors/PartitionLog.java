@@ -1,5 +1,8 @@
 package dev.pawl.connectors;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.pawl.connectors.BatchFetcher.Batch;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.time.Duration;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
@@ -23,8 +27,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,9 @@ class PartitionLog {
 
   /** Only those of ended epochs, since the current one grows. */
   private final Map<Integer, Long> endsByEpoch = new HashMap<>();
+
+  /** The transaction markers that {@link #hasEveryOffset} has last fetched. */
+  private Set<Long> markerOffsets = Set.of();
 
   /** The leader has had this position, or has given no usable answer if it is {@code NONE}. */
   private long knownEnd;
@@ -145,9 +150,9 @@ class PartitionLog {
     if (!checksums.isEmpty()) {
       return OptionalLong.of(checksums.getFirst());
     }
-    return offset < fetchStartOffset() || isCompactionEnabled() || !isTransactionMarker(offset)
-        ? OptionalLong.empty()
-        : OptionalLong.of(MARKER_CHECKSUM);
+    return fetchBatches(offset).stream().anyMatch(it -> it.isMarker() && it.firstOffset() == offset)
+        ? OptionalLong.of(MARKER_CHECKSUM)
+        : OptionalLong.empty();
   }
 
   /**
@@ -170,53 +175,55 @@ class PartitionLog {
   }
 
   /**
-   * Returns whether {@code offset}, which has no record, has a batch of its own, as a transaction
-   * marker does. Compaction under an earlier policy leaves no batch there, or one that begins
-   * earlier. A consumer hides both, except for its position after a fetch of one batch.
+   * Returns whether each offset from {@code firstOffset} up to {@code endOffset} has a record or a
+   * transaction marker. If a consumer has just got no record there, that rules out compaction.
    */
-  boolean isTransactionMarker(long offset) {
-    return fetchBatchEnd(offset) == offset + 1
-        && (offset <= fetchStartOffset() || fetchBatchEnd(offset - 1) == offset);
-  }
-
-  /** Returns the end of the first record batch that ends after {@code offset}. */
-  private long fetchBatchEnd(long offset) {
-    // A broker returns the first batch even if it exceeds the limit.
-    Map<String, Object> overrides =
-        Map.of(
-            ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
-            1,
-            ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
-            Integer.MAX_VALUE);
-    try (Consumer<byte[], byte[]> consumer =
-        kafka.createConsumer(IsolationLevel.READ_UNCOMMITTED, overrides)) {
-      consumer.assign(List.of(partition));
-      consumer.seek(partition, offset);
-      long startNanos = System.nanoTime();
-      while (!hasElapsed(startNanos, READ_TIMEOUT)) {
-        OffsetAndMetadata next = consumer.poll(POLL_TIMEOUT).nextOffsets().get(partition);
-        if (next != null && next.offset() > offset) {
-          return next.offset();
+  boolean hasEveryOffset(long firstOffset, long endOffset) {
+    long offset = firstOffset;
+    while (offset < endOffset) {
+      if (markerOffsets.contains(offset)) {
+        offset++;
+        continue;
+      }
+      List<Batch> batches = fetchBatches(offset);
+      // Only markers are cached, since compaction can remove a record before the consumer's read.
+      markerOffsets =
+          batches.stream().filter(Batch::isMarker).map(Batch::firstOffset).collect(toSet());
+      long fetchOffset = offset;
+      for (Batch batch : batches) {
+        if (batch.firstOffset() > offset || !(batch.isMarker() || batch.isComplete())) {
+          break;
         }
+        offset = batch.endOffset();
+      }
+      if (offset == fetchOffset) {
+        return false;
       }
     }
-    throw createReadError(offset);
+    return true;
+  }
+
+  /**
+   * Returns the batches from the first that ends after {@code offset}, or none if it has expired.
+   */
+  List<Batch> fetchBatches(long offset) {
+    long startNanos = System.nanoTime();
+    while (offset >= fetchStartOffset()) {
+      List<Batch> batches = BatchFetcher.tryFetchBatches(kafka, partition, offset);
+      if (!batches.isEmpty()) {
+        return batches;
+      } else if (hasElapsed(startNanos, READ_TIMEOUT)) {
+        throw createReadError(offset);
+      }
+      LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
+    }
+    return List.of();
   }
 
   private PawlException createReadError(long offset) {
     return new PawlException(
         ErrorCode.UNAVAILABLE,
         "cannot read offset %d of Kafka partition %s".formatted(offset, partition));
-  }
-
-  /** Returns true if the topic's configuration is not readable. */
-  boolean isCompactionEnabled() {
-    try (Admin admin = kafka.createAdmin()) {
-      return KafkaCluster.fetchCleanupPolicy(admin, partition.topic())
-          .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
-    } catch (AuthorizationException _) {
-      return true;
-    }
   }
 
   /**

@@ -497,6 +497,7 @@ final class PartitionProgress {
         checkpoint.rewindTo(Recount.findStartOffset(checkpoint.samples(), offset, minOffset), log);
     Recount secondRead =
         new Recount(
+            log,
             rewound.position(),
             checkpoint.historyId(),
             firstMissingOffset -> {

@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares a second read with the {@link RecordSamples} of the first, after Pawl may have lost
  * records. Compaction removes records without moving the log's start, so only their number shows
- * it. A range whose count is unknown must have a record at every offset.
+ * it. A range whose count is unknown must have a record or a transaction marker at every offset.
  */
 final class Recount {
+  private final PartitionLog log;
   private final long previousHistoryId;
   private final LongFunction<PawlException> reportShortfall;
   private long verifiedPosition;
   private long recordCount;
+
+  /** The offset after the last record or gap that was checked. */
+  private long nextOffset;
+
   private boolean isComplete;
 
   /**
@@ -23,8 +28,14 @@ final class Recount {
    *
    * @param reportShortfall gets the first offset that may lack a record
    */
-  Recount(long position, long previousHistoryId, LongFunction<PawlException> reportShortfall) {
+  Recount(
+      PartitionLog log,
+      long position,
+      long previousHistoryId,
+      LongFunction<PawlException> reportShortfall) {
+    this.log = log;
     verifiedPosition = position;
+    nextOffset = LogPosition.getOffset(position);
     this.previousHistoryId = previousHistoryId;
     this.reportShortfall = reportShortfall;
   }
@@ -65,6 +76,7 @@ final class Recount {
     for (ConsumerRecord<byte[], byte[]> record : read.records()) {
       isComplete = isComplete || verifyUpTo(record.offset(), samples);
       recordCount++;
+      nextOffset = record.offset() + 1;
     }
     isComplete = isComplete || verifyUpTo(LogPosition.getOffset(read.endPosition()), samples);
   }
@@ -74,15 +86,19 @@ final class Recount {
     @Nullable Sample previous = null;
     for (Sample sample : samples.samples()) {
       long verifiedOffset = LogPosition.getOffset(verifiedPosition);
-      if (sample.getEndOffset() > offset) {
-        return false;
-      } else if (sample.getEndOffset() > verifiedOffset) {
-        boolean isWholeRange = previous != null && previous.getEndOffset() == verifiedOffset;
-        long expectedCount =
-            isWholeRange && sample.hasRecordCount()
-                ? sample.recordCount()
-                : sample.getEndOffset() - verifiedOffset;
-        if (recordCount < expectedCount) {
+      if (sample.getEndOffset() > verifiedOffset) {
+        boolean isCounted =
+            sample.hasRecordCount()
+                && previous != null
+                && previous.getEndOffset() == verifiedOffset;
+        long gapEndOffset = Math.min(offset, sample.getEndOffset());
+        if (!isCounted && !log.hasEveryOffset(nextOffset, gapEndOffset)) {
+          throw reportShortfall.apply(verifiedOffset);
+        }
+        nextOffset = Math.max(nextOffset, gapEndOffset);
+        if (sample.getEndOffset() > offset) {
+          return false;
+        } else if (isCounted && recordCount < sample.recordCount()) {
           throw reportShortfall.apply(verifiedOffset);
         }
         verifiedPosition = sample.endPosition();

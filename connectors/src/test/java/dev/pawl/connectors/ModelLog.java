@@ -2,6 +2,7 @@ package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.connectors.BatchFetcher.Batch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -31,7 +33,6 @@ final class ModelLog {
   private final NavigableSet<Long> markerOffsets = new TreeSet<>();
   long startOffset;
   long endOffset;
-  boolean isCompacted;
   IntUnaryOperator keysById = id -> id;
   private int lastId;
 
@@ -127,13 +128,12 @@ final class ModelLog {
       }
 
       @Override
-      boolean isCompactionEnabled() {
-        return isCompacted;
-      }
-
-      @Override
-      boolean isTransactionMarker(long offset) {
-        return markerOffsets.contains(offset);
+      List<Batch> fetchBatches(long offset) {
+        return LongStream.range(offset, offset < startOffset ? offset : endOffset)
+            .filter(it -> markerOffsets.contains(it) || recordsByOffset.containsKey(it))
+            .limit(5)
+            .mapToObj(it -> new Batch(it, it + 1, markerOffsets.contains(it), true))
+            .toList();
       }
 
       @Override

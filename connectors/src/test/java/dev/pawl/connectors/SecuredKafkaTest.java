@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -82,13 +83,7 @@ class SecuredKafkaTest extends ConnectorTestBase {
     kafka.createTopic("outputs", 1);
     grantOperations(ResourceType.TOPIC, "inputs", AclOperation.READ);
     grantOperations(ResourceType.TOPIC, "dead-letters", AclOperation.WRITE);
-    grantOperations(
-        ResourceType.TOPIC,
-        "pawl-offsets-in",
-        AclOperation.CREATE,
-        AclOperation.READ,
-        AclOperation.WRITE,
-        AclOperation.DESCRIBE_CONFIGS);
+    grantProgressTopic("pawl-offsets-in");
     grantOperations(ResourceType.GROUP, "in", AclOperation.READ);
     grantOperations(
         ResourceType.TOPIC,
@@ -96,13 +91,7 @@ class SecuredKafkaTest extends ConnectorTestBase {
         AclOperation.READ,
         AclOperation.WRITE,
         AclOperation.DESCRIBE_CONFIGS);
-    grantOperations(
-        ResourceType.TOPIC,
-        "pawl-cursor-out",
-        AclOperation.CREATE,
-        AclOperation.READ,
-        AclOperation.WRITE,
-        AclOperation.DESCRIBE_CONFIGS);
+    grantProgressTopic("pawl-cursor-out");
     grantOperations(ResourceType.TRANSACTIONAL_ID, "pawl-sink-out", AclOperation.WRITE);
     configureLogin("/token");
 
@@ -113,6 +102,35 @@ class SecuredKafkaTest extends ConnectorTestBase {
     startConnector("sink", "out", "outputs", "--stream=" + route);
 
     waitUntil("the sink has committed", () -> readUncommittedOutputs(route).isEmpty());
+  }
+
+  @Test
+  void sourceOfACompactedTopicNeedsOnlyTheListedPermissions() throws Exception {
+    Route route = createStream("compacted");
+    createCompactedTopic("compacted");
+    TopicPartition partition = new TopicPartition("compacted", 0);
+    grantOperations(
+        ResourceType.TOPIC, "compacted", AclOperation.READ, AclOperation.DESCRIBE_CONFIGS);
+    grantOperations(ResourceType.TOPIC, "dead-letters", AclOperation.WRITE);
+    grantProgressTopic("pawl-offsets-compacted");
+    grantProgressTopic("pawl-checksums-compacted");
+    grantOperations(ResourceType.GROUP, "compacted", AclOperation.READ);
+    configureLogin("/token");
+    String backupId = createBackup();
+    try (var producer = kafka.getClients().createProducer(Map.of("transactional.id", "rounds"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      KafkaSink.commitRecords(producer, createRounds("compacted", 0, List.of(""), 1, 1));
+    }
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, "--stream=" + route);
+    // The second read then fetches the marker's batch.
+    convertToVersion2(partition, "+");
+    replaceTenant(backupId, "compacted");
+
+    startSource("compacted", "--stream=" + route);
+
+    waitForRounds(route, 1, 2);
   }
 
   @Test
@@ -133,6 +151,16 @@ class SecuredKafkaTest extends ConnectorTestBase {
         sasl.oauthbearer.token.endpoint.url=http://127.0.0.1:%2$d%3$s
         """
             .formatted(OAUTH_CLASS_PREFIX, tokenServer.getAddress().getPort(), tokenPath);
+  }
+
+  private static void grantProgressTopic(String topic) {
+    grantOperations(
+        ResourceType.TOPIC,
+        topic,
+        AclOperation.CREATE,
+        AclOperation.READ,
+        AclOperation.WRITE,
+        AclOperation.DESCRIBE_CONFIGS);
   }
 
   private static void grantOperations(ResourceType type, String name, AclOperation... operations) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.pawl.connectors.ModelMember.Group;
 import dev.pawl.connectors.ModelMember.Stream;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -37,12 +36,17 @@ class SourcePositionsTest {
     COMPACTION,
     /** Removes the superseded records, of a log with a few busy keys and many quiet ones. */
     KEY_COMPACTION,
-    PAWL_LOSS
+    PAWL_LOSS,
+    /** The checkpoint becomes one of release 0.2.0, which has no samples. */
+    UPGRADE
   }
 
   enum Mix {
     /** No error is allowed. */
     HARMLESS(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.PAWL_LOSS)),
+    /** No error is allowed. */
+    UPGRADED(EnumSet.of(Fault.CRASH, Fault.UPGRADE, Fault.PAWL_LOSS)),
+    UPGRADED_AND_COMPACTED(EnumSet.of(Fault.UPGRADE, Fault.COMPACTION, Fault.PAWL_LOSS)),
     /** No error is allowed, since compaction may drop unread records. */
     COMPACTED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.COMPACTION)),
     /** No error is allowed. */
@@ -93,7 +97,6 @@ class SourcePositionsTest {
       this.mix = mix;
       random = new Random(seed);
       if (mix.faults.contains(Fault.KEY_COMPACTION)) {
-        log.isCompacted = true;
         log.keysById = _ -> random.nextInt(random.nextInt(4) == 0 ? 40 : 3);
       }
     }
@@ -183,6 +186,15 @@ class SourcePositionsTest {
           log.findSupersededOffsets(random.nextBoolean() ? offset : log.endOffset)
               .forEach(it -> expectedIds.remove(ModelLog.getId(log.recordsByOffset.remove(it))));
         }
+        case UPGRADE -> {
+          crash();
+          Checkpoint checkpoint = Checkpoint.parse(group.offset);
+          // Release 0.2.0 has no second read that is partly verified.
+          if (checkpoint.position() == checkpoint.delivery().settledEnd()) {
+            RecordSamples none = RecordSamples.startAt(checkpoint.position());
+            group.offset = checkpoint.withSamples(LogPosition.NO_EPOCH, none).toKafkaOffset();
+          }
+        }
         case PAWL_LOSS -> {
           var lost = stream.appliedByPosition.tailMap(log.open().fetchPosition(offset));
           lost.values().forEach(it -> stream.appliedIds.removeIf(id -> id == it.id()));
@@ -254,8 +266,6 @@ class SourcePositionsTest {
 
     /** Returns false if the source has stopped with an error. */
     boolean run() {
-      // Otherwise an earlier cleanup.policy has compacted it.
-      log.isCompacted |= mix.faults.contains(Fault.COMPACTION) && random.nextInt(3) > 0;
       try {
         for (int step = 0; step < 60; step++) {
           switch (random.nextInt(8)) {
@@ -278,7 +288,6 @@ class SourcePositionsTest {
   @Test
   void reusedOffsetsAreReportedAlthoughCompactionHasRemovedEverySample() {
     Model model = new Model(Mix.COMPACTED, 0);
-    model.log.isCompacted = true;
     model.append(100);
     model.runToEnd();
     model.member = null;
@@ -319,7 +328,6 @@ class SourcePositionsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "kafka-uncounted-range", message = "Pawl may lack the offsets")
   void secondReadPassesTheTransactionMarkersThatRelease020HasRead() {
     Model model = new Model(Mix.HARMLESS, 0);
     model.append(10);
@@ -350,9 +358,9 @@ class SourcePositionsTest {
       assertThat(model.stream.appliedIds).as(description).doesNotHaveDuplicates();
       switch (mix) {
         case TRUNCATED, REUSED, REUSED_AND_COMPACTED, ROLLED_BACK_AND_COMPACTED -> {}
-        case COMPACTED, KEYS_COMPACTED, RESTORED ->
+        case COMPACTED, KEYS_COMPACTED, RESTORED, UPGRADED_AND_COMPACTED ->
             assertThat(model.deadLetterIds).as(description).isSubsetOf(model.uncommittedIds);
-        case HARMLESS, ROLLED_BACK, REUSED_AND_EXPIRED ->
+        case HARMLESS, UPGRADED, ROLLED_BACK, REUSED_AND_EXPIRED ->
             assertThat(model.deadLetterIds).as(description).isEmpty();
       }
       if (isComplete) {
@@ -360,7 +368,9 @@ class SourcePositionsTest {
         model.stream.appliedIds.forEach(model.expectedIds::remove);
         assertThat(model.deadLetterIds).as(description).containsAll(model.expectedIds);
       } else {
-        assertThat(mix).as(description).isNotIn(Mix.HARMLESS, Mix.COMPACTED, Mix.KEYS_COMPACTED);
+        assertThat(mix)
+            .as(description)
+            .isNotIn(Mix.HARMLESS, Mix.UPGRADED, Mix.COMPACTED, Mix.KEYS_COMPACTED);
       }
     }
     assertThat(completedCount).isGreaterThan(200);

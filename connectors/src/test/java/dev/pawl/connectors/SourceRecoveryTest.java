@@ -152,6 +152,50 @@ class SourceRecoveryTest extends ConnectorTestBase {
     assertThat(LongStream.range(0, 6))
         .map(offset -> log.fetchChecksum(LogPosition.of(LogPosition.NO_EPOCH, offset)).isPresent())
         .containsExactly(false, true, false, true, true, true);
+    assertThat(log.hasEveryOffset(3, 6)).isTrue();
+    assertThat(log.hasEveryOffset(2, 3)).isFalse();
+  }
+
+  @Test
+  void emptyBatchOfAProducerIsNoTransactionMarker() throws Exception {
+    TopicPartition partition = createPartition("emptied");
+    // Each call has its own producer, whose last batch Kafka keeps.
+    writeRecords("emptied", List.of("old"), new byte[1]);
+    writeRecords("emptied", List.of("old"), new byte[1]);
+    Files.createFile(getLogFile()); // No connector runs.
+    compactFirstRecord(partition);
+    PartitionLog log = new PartitionLog(kafka.getClients(), partition);
+
+    assertThat(log.fetchBatches(0).getFirst())
+        .isEqualTo(new BatchFetcher.Batch(0, 1, /* isMarker= */ false, /* isComplete= */ false));
+    assertThat(log.fetchChecksum(LogPosition.of(LogPosition.NO_EPOCH, 0))).isEmpty();
+    assertThat(log.hasEveryOffset(0, 1)).isFalse();
+  }
+
+  @Test
+  void restoreIsNoErrorForTransactionsThatRelease020HasRead() throws Exception {
+    Route route = createStream("uncounted");
+    TopicPartition partition = createPartition("uncounted");
+    String backupId = createBackup();
+    try (var producer = kafka.getClients().createProducer(Map.of("transactional.id", "old"))) {
+      producer.initTransactions();
+      for (int round = 1; round <= 2; round++) {
+        var records = createRounds("uncounted", 0, List.of(route + "/"), round, round);
+        producer.beginTransaction();
+        producer.send(records.getFirst()).get();
+        producer.abortTransaction();
+        producer.beginTransaction();
+        KafkaSink.commitRecords(producer, records);
+      }
+    }
+    runSourceToEnd(partition, BY_PREFIX);
+    convertToVersion2(partition, "+");
+    replaceTenant(backupId, "uncounted");
+    writeRounds(partition, route + "/", 3, 3);
+
+    runSourceToEnd(partition, BY_PREFIX);
+
+    waitForRounds(route, 1, 2, 3);
   }
 
   /** Leaves the topic with {@code cleanup.policy=delete}. */
