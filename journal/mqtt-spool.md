@@ -33,7 +33,12 @@ for too short to matter, but a tester paused it during a removal and a creation,
 | Also look up all saved names every second | **Chosen too.** Only the new tenant's first second is in doubt. It costs one request a second per 900 names |
 
 The reports in doubt are rejected, and `rejected.py resend` delivers them if the operator decides so. If the marker never returns, the only effect is that recreated tenants' reports stay rejected.
-A name that the bridge has never seen still gets the current id: otherwise every new tenant would lose its first reports.
+A name that the bridge had never seen at first got the current id, since otherwise every new tenant's first reports would be rejected. That was a wrong answer: if a tenant's reports waited for a stopped bridge while the tenant was
+removed and created again, its successor applied them. So did a retained report that a new session received. The catalog already knows which names were used before, for the Kafka source, and the lookup now returns that as `first_ids`.
+Such reports reach only the first stream of a name, so a tenant that is simply new loses nothing. Removals before cluster version 4 are not recorded.
+The model had hidden this by looking up every name before its first report. It now does so in half of its seeds, and fails at seed 22 if an unseen name gets the current id.
+
+Rejecting a recreated tenant's own first reports is no loss: they are logged and kept, and MQTT 3.1.1 has no time of publication by which to tell them from the old tenant's.
 
 Rows of 0.2.0's spool have no id, and get the current one when they are first read. The session and its client id are unchanged, so its backlog is delivered.
 

@@ -24,6 +24,7 @@ import time
 import traceback
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import paho.mqtt.client as mqtt
 from pawl_http import TIMEOUT_SECONDS, lists_failed_messages, post_json
@@ -39,6 +40,8 @@ ID_REFRESH_SECONDS = 1
 SPOOL_THREAD_COUNT = 32
 PERMANENT_CODES = ("NOT_FOUND", "SEQUENCE_EXPIRED", "SOURCE_MISMATCH", "INVALID_ARGUMENT", "TOO_LARGE")
 NO_STREAM_ID = 0
+# Stands for a first_id until Pawl answers. A message without a stream_id gets the current_id.
+FIRST_STREAM_ID = -1
 
 
 def exit_process(reason):
@@ -75,16 +78,25 @@ def reject_report(spool, topic, payload, reason):
     spool.add_rejected_report(topic, payload, reason)
 
 
+class StreamIds(NamedTuple):
+    """first_id is NO_STREAM_ID unless the stream with current_id is the first of its name."""
+
+    current_id: int
+    first_id: int
+
+
 def fetch_stream_ids(streams, timeout_seconds):
-    """Returns the id or NO_STREAM_ID by stream, which is empty if Pawl does not answer."""
+    """Returns the StreamIds by stream, which is empty if Pawl does not answer."""
+    if not streams:
+        return {}
     try:
-        answer = post_json("/v1/stream-ids", streams, timeout_seconds) if streams else {"ids": []}
+        answer = post_json("/v1/stream-ids", streams, timeout_seconds)
     except (OSError, http.client.HTTPException) as error:
         print(f"the ids of {len(streams)} streams are unknown after {error}", file=sys.stderr)
         return {}
-    if "ids" not in answer:
+    if "first_ids" not in answer:
         sys.exit(f"Pawl refused POST /v1/stream-ids, which needs release 0.3.0: {answer}")
-    return dict(zip(streams, answer["ids"]))
+    return dict(zip(streams, map(StreamIds, answer["ids"], answer["first_ids"])))
 
 
 class StreamBinder:
@@ -92,7 +104,8 @@ class StreamBinder:
 
     A report may have waited in the broker for any time, so it gets the saved id. A lookup that
     finds another id publishes a marker, and the id is saved when that returns: only the reports
-    after the marker are certain to be younger than the new stream.
+    after the marker are certain to be younger than the new stream. A report without a saved id,
+    and a retained one, can be of any age, so they can only reach the first stream of their name.
     """
 
     def __init__(self, client, spool):
@@ -106,12 +119,12 @@ class StreamBinder:
         marker = uuid.uuid4().hex.encode()
         new_changes = {}
         with self.spool.connection:
-            for stream, stream_id in ids.items():
+            for stream, (stream_id, first_id) in ids.items():
                 saved_id = self.spool.find_stream_id(stream)
                 pending_id, _ = self.changes.get(stream, (None, None))
                 if stream_id in (NO_STREAM_ID, saved_id, pending_id):
                     continue
-                if saved_id is None:
+                if saved_id is None and first_id == stream_id:
                     self.spool.save_stream_id(stream, stream_id)
                 else:
                     new_changes[stream] = (stream_id, marker)
@@ -135,11 +148,14 @@ class StreamBinder:
                     del self.changes[stream]
 
     def bind_messages(self, messages):
-        """A message's stream_id is None if none is saved, and Pawl does not answer."""
+        """Replaces the is_retained of each message with its stream_id."""
         streams = list({message["stream"] for message in messages})
         current_ids = self.refresh_ids(streams)
-        ids = {name: self.spool.find_stream_id(name) or current_ids.get(name) for name in streams}
-        return [{**message, "stream_id": ids[message["stream"]]} for message in messages]
+        saved_ids = {stream: self.spool.find_stream_id(stream) for stream in streams}
+        for message in messages:
+            ids = current_ids.get(message["stream"])
+            saved_id = None if message.pop("is_retained") else saved_ids[message["stream"]]
+            message["stream_id"] = saved_id or (ids.first_id if ids else FIRST_STREAM_ID)
 
 
 def format_message(message):
@@ -150,7 +166,7 @@ def format_message(message):
 
 def send_messages(messages, timeout_seconds):
     """Returns the error code of each message, which is None once Pawl has applied it."""
-    unsent_codes = {None: "UNAVAILABLE", NO_STREAM_ID: "NOT_FOUND"}
+    unsent_codes = {None: "UNAVAILABLE", FIRST_STREAM_ID: "UNAVAILABLE", NO_STREAM_ID: "NOT_FOUND"}
     codes = [unsent_codes.get(message.get("stream_id")) for message in messages]
     sent_indexes = [index for index, code in enumerate(codes) if code is None]
     body = [format_message(messages[index]) for index in sent_indexes]
@@ -188,12 +204,14 @@ def deliver_reports(reports, spool, binder):
     with spool.connection:
         for report in reports:
             try:
-                messages.append(convert_report(report.topic, report.payload))
+                message = convert_report(report.topic, report.payload)
+                messages.append({**message, "is_retained": report.retain})
             except ValueError as error:
                 reject_report(spool, report.topic, report.payload, str(error))
-    messages = binder.bind_messages(messages)
+    binder.bind_messages(messages)
     streams = {message["stream"] for message in messages}
     spooled_streams = {stream for stream in streams if spool.read_rows(stream, 1)}
+    spooled_streams |= {item["stream"] for item in messages if item["stream_id"] == FIRST_STREAM_ID}
     direct = [message for message in messages if message["stream"] not in spooled_streams]
     codes = send_messages(direct, SHARED_BATCH_TIMEOUT_SECONDS)
     with spool.connection:
@@ -204,14 +222,13 @@ def deliver_reports(reports, spool, binder):
 def send_spooled_messages(spool, stream):
     """Sends one batch of stream, and returns whether any message has left the queue."""
     rows = spool.read_rows(stream, MAX_BATCH_SIZE)
-    if any(message.get("stream_id") is None for _, message in rows):
-        stream_id = fetch_stream_ids([stream], TIMEOUT_SECONDS).get(stream)
-        if stream_id is None:
+    if any(message.get("stream_id") in (None, FIRST_STREAM_ID) for _, message in rows):
+        ids = fetch_stream_ids([stream], TIMEOUT_SECONDS).get(stream)
+        if ids is None:
             return False
         with spool.connection:
-            spool.bind_messages(stream, stream_id)
-            if stream_id != NO_STREAM_ID and spool.find_stream_id(stream) is None:
-                spool.save_stream_id(stream, stream_id)
+            spool.replace_stream_id(stream, None, ids.current_id)
+            spool.replace_stream_id(stream, FIRST_STREAM_ID, ids.first_id)
         rows = spool.read_rows(stream, len(rows))
     messages = [message for _, message in rows]
     codes = send_messages(messages, TIMEOUT_SECONDS)

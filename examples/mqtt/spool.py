@@ -54,11 +54,11 @@ class Spool:
         statement = "DELETE FROM messages WHERE stream = ? AND end_offset = ?"
         self.connection.executemany(statement, [(stream, offset) for offset in end_offsets])
 
-    def bind_messages(self, stream, stream_id):
-        """Gives stream_id to the messages of stream that have none."""
+    def replace_stream_id(self, stream, old_id, new_id):
+        """Gives new_id to the messages of stream that have old_id, which may be None."""
         statement = """UPDATE messages SET json = json_set(json, '$.stream_id', ?)
-            WHERE stream = ? AND json_extract(json, '$.stream_id') IS NULL"""
-        self.connection.execute(statement, (stream_id, stream))
+            WHERE stream = ? AND json_extract(json, '$.stream_id') IS ?"""
+        self.connection.execute(statement, (new_id, stream, old_id))
 
     def list_saved_streams(self):
         return [stream for (stream,) in self.connection.execute("SELECT stream FROM streams")]

@@ -43,6 +43,8 @@ class PawlModel:
     def __init__(self):
         self.next_ids = itertools.count(1)
         self.ids = {f"{tenant}/gps": next(self.next_ids) for tenant in TENANTS}
+        self.first_ids = dict(self.ids)
+        self.answers_lookups = True
         self.refused_streams = set()
         self.loses_answers = False
         # The payload by stream id, sequence epoch and sequence, in the order of application.
@@ -50,10 +52,16 @@ class PawlModel:
 
     def recreate_stream(self, stream):
         self.ids[stream] = next(self.next_ids)
+        self.first_ids[stream] = 0 if stream in self.first_ids else self.ids[stream]
 
     def post_json(self, path, body, _timeout_seconds=None):
         if path == "/v1/stream-ids":
-            return {"ids": [self.ids.get(stream, 0) for stream in body]}
+            if not self.answers_lookups:
+                raise TimeoutError("timed out")
+            return {
+                "ids": [self.ids.get(stream, 0) for stream in body],
+                "first_ids": [self.first_ids.get(stream, 0) for stream in body],
+            }
         codes = {index: code for index, item in enumerate(body) if (code := self.apply_message(item))}
         if self.loses_answers:
             raise TimeoutError("timed out")
@@ -99,6 +107,8 @@ class RandomRun:
             self.pawl.refused_streams ^= {stream}
         elif choice < 6:
             self.pawl.loses_answers = choice == 4
+        elif choice < 8:
+            self.pawl.answers_lookups = choice == 6
         else:
             bridge.send_spooled_messages(self.spool, stream)
 
@@ -141,16 +151,18 @@ class BridgeTest(unittest.TestCase):
 
     def drain_spool(self):
         self.pawl.refused_streams, self.pawl.loses_answers = set(), False
+        self.pawl.answers_lookups = True
         for stream in self.spool.list_streams():
             while bridge.send_spooled_messages(self.spool, stream):
                 pass
         self.assertEqual(self.spool.list_streams(), [])
 
     def test_each_report_reaches_its_own_stream_or_is_kept(self):
-        for seed in range(100):
+        for seed in range(200):
             self.setUp()
             run = RandomRun(seed, self.pawl, self.spool)
-            bridge.StreamBinder(run, self.spool).refresh_ids(list(self.pawl.ids))
+            if seed % 2:
+                bridge.StreamBinder(run, self.spool).refresh_ids(list(self.pawl.ids))
             for tenant in TENANTS:
                 run.publish_report(tenant)
             for _ in range(20):
@@ -166,6 +178,15 @@ class BridgeTest(unittest.TestCase):
             self.assertEqual(run.stream_ids_by_payload.keys() - applied.keys() - kept, set())
             for topic, _, _ in list_rejected_reports(self.spool):
                 self.assertGreater(self.pawl.ids[topic.split("/")[1] + "/gps"], len(TENANTS))
+
+    def test_retained_report_of_a_new_session_reaches_only_the_first_stream(self):
+        self.pawl.recreate_stream("acme/gps")
+        self.spool.save_stream_id("acme/gps", self.pawl.ids["acme/gps"])
+        old, first = create_report("acme", 1), create_report("globex", 2)
+        old.retain = first.retain = True
+        self.deliver_reports(old, first, create_report("acme", 3))
+        self.assertEqual([identity[2] for identity in self.pawl.applied], [2, 3])
+        self.assertEqual(list_rejected_reports(self.spool), [(old.topic, old.payload, "NOT_FOUND")])
 
     def test_refused_stream_keeps_its_order_and_holds_up_no_other(self):
         self.pawl.refused_streams = {"acme/gps"}
@@ -184,7 +205,7 @@ class BridgeTest(unittest.TestCase):
     def test_keeps_reports_that_it_cannot_send_until_they_are_resent(self):
         invalid = [create_report("acme", -1), create_report("acme", 2, boot_count="x")]
         for depth in (bridge.MAX_PAYLOAD_BYTES, 200_000):
-            invalid.append(SimpleNamespace(topic="fleet/acme/bus", payload=b"[" * depth))
+            invalid.append(SimpleNamespace(topic="fleet/acme/bus", payload=b"[" * depth, retain=False))
         reused, early = create_report("acme", 1, speed=2), create_report("initech", 1)
         self.deliver_reports(*invalid, create_report("acme", 1), reused, early)
         self.assertEqual(

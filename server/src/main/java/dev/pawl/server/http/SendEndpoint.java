@@ -182,12 +182,16 @@ final class SendEndpoint {
     }
   }
 
-  /** Answers with the id of each stream that the body names, or 0 if there is none. */
+  /**
+   * Answers with the id of each stream that the body names, or 0 if there is none. {@code
+   * first_ids} also has 0 for a stream that may not be the first of its name.
+   */
   static void findStreamIds(Exchange exchange, TokenClient client) throws IOException {
     List<String> paths = MessageParser.parseStreamPaths(exchange.readBody());
     exchange.reserveMemory(paths.size() * MESSAGE_OVERHEAD_BYTES);
     ObjectNode response = Responses.createObject();
     ArrayNode ids = response.putArray("ids");
+    ArrayNode firstIds = response.putArray("first_ids");
     for (String path : paths) {
       Target target = findTarget(client, path, "stream at index " + ids.size());
       Failure refusal = target.refusal();
@@ -195,6 +199,7 @@ final class SendEndpoint {
         throw new PawlException(refusal.code(), refusal.message());
       }
       ids.add(target.streamId());
+      firstIds.add(client.mayHavePredecessor(target.streamId()) ? 0 : target.streamId());
     }
     exchange.respond(Responses.createJson(response));
   }

@@ -5,11 +5,13 @@ import dev.pawl.client.Delegation;
 import dev.pawl.client.OutputWatcher;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.ConnectorBinding.Namesake;
 import dev.pawl.server.core.Authentication;
 import dev.pawl.server.core.Node;
 import java.util.List;
@@ -115,6 +117,15 @@ final class TokenClient implements Delegation {
           "stream %s/%s has the id %d, not %d".formatted(tenant, stream, streamId, expectedId));
     }
     return streamId;
+  }
+
+  /** Returns whether another stream may have had the name of the one with {@code streamId}. */
+  boolean mayHavePredecessor(int streamId) {
+    Catalog catalog = node.getCatalog();
+    StreamDefinition stream = catalog.findStream(streamId);
+    return stream == null
+        || stream.isRestored()
+        || catalog.getConnectorBindings().findBinding(new Namesake(streamId, false, 0)) != null;
   }
 
   /** Returns whether a stream that a partition has reported missing has a successor of its name. */

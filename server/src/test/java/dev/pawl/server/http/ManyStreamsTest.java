@@ -66,7 +66,7 @@ class ManyStreamsTest extends HttpTestBase {
     Caller sender = new Caller(2, createToken("namesake", "send").get("secret").asText(), "");
     String names = "[\"namesake/gps\",\"namesake/none\"]";
     String ids = sender.callSuccessfully("POST", "/v1/stream-ids", names);
-    assertThat(ids.strip()).matches("\\{\"ids\":\\[[1-9][0-9]*,0]}");
+    assertThat(ids.strip()).matches("\\{\"ids\":(\\[[1-9][0-9]*,0]),\"first_ids\":\\1}");
     String path = "namesake/gps@" + ids.substring(ids.indexOf('[') + 1, ids.indexOf(','));
     sender.callSuccessfully("POST", "/v1/messages", createMessage(path, "a", 1));
     operator.callSuccessfully("DELETE", "/v1/tenants/namesake", "");
@@ -76,7 +76,9 @@ class ManyStreamsTest extends HttpTestBase {
     assertThat(operator.call("POST", "/v1/messages", body).body())
         .contains("\"rejected_indexes\":[1],\"rejected_codes\":[\"NOT_FOUND\"]");
     assertThat(getState(namesake, "a")).asString(UTF_8).isEqualTo("2");
-    assertThat(operator.callSuccessfully("POST", "/v1/stream-ids", names)).isNotEqualTo(ids);
+    assertThat(operator.callSuccessfully("POST", "/v1/stream-ids", names))
+        .doesNotContain(ids.substring(0, ids.indexOf(',') + 1))
+        .contains("\"first_ids\":[0,0]");
   }
 
   @Test
