@@ -1,6 +1,7 @@
 package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.connectors.kafka.KafkaCluster;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.local.ClusterOptions;

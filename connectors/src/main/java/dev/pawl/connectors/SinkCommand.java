@@ -2,6 +2,9 @@ package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Shard;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.sink.KafkaSink;
 import dev.pawl.protocol.PartitionRequest;
 import java.util.HashSet;
 import java.util.Set;

@@ -1,6 +1,10 @@
 package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.source.KafkaSource;
+import dev.pawl.connectors.source.RecordRouter;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;

@@ -4,6 +4,7 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.connectors.kafka.Route;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** A broker or connector in a process of its own, which exits when the test's JVM does. */
-record ChildJvm(Process process) implements AutoCloseable {
-  static final List<String> SMALL_FOOTPRINT =
+public record ChildJvm(Process process) implements AutoCloseable {
+  public static final List<String> SMALL_FOOTPRINT =
       List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
   private static final String BROKER = "broker";

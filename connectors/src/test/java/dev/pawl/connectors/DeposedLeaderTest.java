@@ -3,6 +3,12 @@ package dev.pawl.connectors;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.CompactedTopic;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.PartitionLog;
+import dev.pawl.connectors.sink.LastRecords;
+import dev.pawl.connectors.sink.OutputTopic;
+import dev.pawl.connectors.sink.SinkTransaction;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;

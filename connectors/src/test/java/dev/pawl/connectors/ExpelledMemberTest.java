@@ -3,6 +3,8 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;

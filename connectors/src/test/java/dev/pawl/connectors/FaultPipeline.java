@@ -1,5 +1,7 @@
 package dev.pawl.connectors;
 
+import dev.pawl.connectors.kafka.PartitionLog;
+import dev.pawl.connectors.kafka.Route;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

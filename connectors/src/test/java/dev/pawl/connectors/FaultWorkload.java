@@ -2,6 +2,8 @@ package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -2,6 +2,9 @@ package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.sink.KafkaSink;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

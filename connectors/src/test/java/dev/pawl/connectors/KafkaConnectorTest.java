@@ -5,6 +5,8 @@ import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Quotas;

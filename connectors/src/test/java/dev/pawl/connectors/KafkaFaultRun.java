@@ -4,6 +4,8 @@ import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Quotas;

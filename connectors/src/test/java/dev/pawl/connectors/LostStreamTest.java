@@ -3,6 +3,7 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.Route;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;

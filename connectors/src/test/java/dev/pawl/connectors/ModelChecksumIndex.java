@@ -2,6 +2,8 @@ package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.connectors.position.ChecksumIndex;
+import dev.pawl.connectors.position.ChecksumTopic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

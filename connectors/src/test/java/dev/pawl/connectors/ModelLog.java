@@ -2,7 +2,10 @@ package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.connectors.BatchFetcher.Batch;
+import dev.pawl.connectors.kafka.BatchFetcher.Batch;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.kafka.PartitionLog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -123,12 +126,12 @@ final class ModelLog {
   PartitionLog open() {
     return new PartitionLog(new KafkaCluster(Map.of()), PARTITION) {
       @Override
-      long fetchStartOffset() {
+      public long fetchStartOffset() {
         return startOffset;
       }
 
       @Override
-      List<Batch> fetchBatches(long offset) {
+      public List<Batch> fetchBatches(long offset) {
         return LongStream.range(offset, offset < startOffset ? offset : endOffset)
             .filter(it -> markerOffsets.contains(it) || recordsByOffset.containsKey(it))
             .limit(5)
@@ -137,7 +140,7 @@ final class ModelLog {
       }
 
       @Override
-      boolean tryReadRange(
+      public boolean tryReadRange(
           IsolationLevel isolationLevel,
           long firstOffset,
           long rangeEndOffset,
@@ -148,12 +151,12 @@ final class ModelLog {
       }
 
       @Override
-      OptionalLong tryFetchHighWatermark() {
+      public OptionalLong tryFetchHighWatermark() {
         return OptionalLong.of(LogPosition.of(getEpoch(), endOffset));
       }
 
       @Override
-      long fetchPosition(long offset) {
+      public long fetchPosition(long offset) {
         if (offset > endOffset) {
           throw createDivergenceError("ends before offset " + offset, endOffset);
         }
@@ -163,7 +166,7 @@ final class ModelLog {
 
       // Follows Kafka's LeaderEpochFileCache.endOffsetFor.
       @Override
-      OptionalLong tryFetchEpochEnd(int epoch) {
+      public OptionalLong tryFetchEpochEnd(int epoch) {
         Map.Entry<Integer, Long> next = startOffsetsByEpoch.higherEntry(epoch);
         Integer floor = startOffsetsByEpoch.floorKey(epoch);
         return OptionalLong.of(

@@ -1,6 +1,15 @@
 package dev.pawl.connectors;
 
-import dev.pawl.connectors.PartitionProgress.Resumption;
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.position.Checkpoint;
+import dev.pawl.connectors.position.LogRead;
+import dev.pawl.connectors.position.PartitionProgress;
+import dev.pawl.connectors.position.PartitionProgress.Resumption;
+import dev.pawl.connectors.position.RestartRequiredException;
+import dev.pawl.connectors.source.KafkaSource;
+import dev.pawl.connectors.source.PendingRecord;
+import dev.pawl.connectors.source.RecordFilter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
@@ -21,7 +30,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
  * One owner of a {@link ModelLog}, which drives the source's real {@link PartitionProgress} and
- * {@link RecordFilter} as {@link KafkaSource} and {@link StreamSender} do, for one stream name.
+ * {@link RecordFilter} as {@link KafkaSource} and {@link dev.pawl.connectors.source.StreamSender}
+ * do, for one stream name.
  */
 final class ModelMember {
   private static final Route ROUTE = new Route("acme", "gps");
@@ -129,7 +139,10 @@ final class ModelMember {
     }
   }
 
-  /** Opens the stream again, as a {@link StreamSender} does after a failure. */
+  /**
+   * Opens the stream again, as a {@link dev.pawl.connectors.source.StreamSender} does after a
+   * failure.
+   */
   private void rereadFrom(long position) {
     long offset = LogPosition.getOffset(position);
     if (offset < log.startOffset || !log.open().hasPosition(progress.getReadPosition())) {

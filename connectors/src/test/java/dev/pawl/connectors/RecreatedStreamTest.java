@@ -3,6 +3,9 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.position.Checkpoint;
 import dev.pawl.protocol.Principal;
 import java.time.Duration;
 import java.util.List;

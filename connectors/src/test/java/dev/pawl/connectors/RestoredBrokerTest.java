@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.kafka.PartitionLog;
+import dev.pawl.connectors.kafka.Route;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

@@ -6,6 +6,8 @@ import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.client.PawlClient;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.position.Checkpoint;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;

@@ -4,6 +4,11 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.client.NamedSource;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.position.Checkpoint;
+import dev.pawl.connectors.source.PendingRecord;
 import java.nio.file.Files;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;

@@ -3,6 +3,9 @@ package dev.pawl.connectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.sink.KafkaSink;
 import dev.pawl.server.local.Ports;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

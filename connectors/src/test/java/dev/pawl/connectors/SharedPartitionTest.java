@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.Message;
+import dev.pawl.connectors.kafka.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

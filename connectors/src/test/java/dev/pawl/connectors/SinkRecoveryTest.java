@@ -4,6 +4,8 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.sink.OutputTopic;
 import dev.pawl.protocol.Output;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.pawl.connectors.ModelMember.Group;
 import dev.pawl.connectors.ModelMember.Stream;
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.position.Checkpoint;
+import dev.pawl.connectors.position.ChecksumIndex;
+import dev.pawl.connectors.position.RecordSamples;
+import dev.pawl.connectors.position.RestartRequiredException;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
 import java.util.EnumSet;

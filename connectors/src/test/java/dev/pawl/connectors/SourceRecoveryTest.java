@@ -4,6 +4,12 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.BatchFetcher;
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.kafka.PartitionLog;
+import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.sink.KafkaSink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

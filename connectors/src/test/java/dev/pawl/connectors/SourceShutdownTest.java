@@ -2,6 +2,8 @@ package dev.pawl.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.Route;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;

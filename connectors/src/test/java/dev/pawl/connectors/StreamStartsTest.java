@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.connectors.ModelMember.Group;
 import dev.pawl.connectors.ModelMember.Stream;
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.position.Checkpoint;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.pawl.connectors;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.KafkaCluster;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.local.Ports;
 import java.io.IOException;
@@ -41,8 +42,8 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.utils.Utils;
 
 /** A real Kafka cluster on loopback, whose node 1 is the KRaft controller. */
-final class TestKafka implements AutoCloseable {
-  static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("timeoutSeconds", 180));
+public final class TestKafka implements AutoCloseable {
+  public static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("timeoutSeconds", 180));
 
   private static final String CLUSTER_ID = Uuid.randomUuid().toString();
   private static final int CONTROLLER_ID = 1;
@@ -85,11 +86,11 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** Starts one process, as both broker and controller. */
-  static TestKafka start(Path directory, List<String> jvmOptions) throws IOException {
+  public static TestKafka start(Path directory, List<String> jvmOptions) throws IOException {
     return start(directory, jvmOptions, UnaryOperator.identity());
   }
 
-  static TestKafka start(
+  public static TestKafka start(
       Path directory, List<String> jvmOptions, UnaryOperator<String> configEditor)
       throws IOException {
     return new TestKafka(directory, jvmOptions, List.of(CONTROLLER_ID), configEditor);
@@ -100,11 +101,11 @@ final class TestKafka implements AutoCloseable {
     return new TestKafka(directory, ChildJvm.SMALL_FOOTPRINT, brokerIds, UnaryOperator.identity());
   }
 
-  KafkaCluster getClients() {
+  public KafkaCluster getClients() {
     return clients;
   }
 
-  Admin getAdmin() {
+  public Admin getAdmin() {
     return admin;
   }
 
@@ -113,7 +114,7 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** Starts {@code nodeId}, with the data that it had before, unless it is running. */
-  void startNode(int nodeId) throws IOException {
+  public void startNode(int nodeId) throws IOException {
     if (isRunning(nodeId)) {
       return;
     }
@@ -140,7 +141,7 @@ final class TestKafka implements AutoCloseable {
     processesByNodeId.remove(nodeId).stop();
   }
 
-  void pauseNode(int nodeId) throws Exception {
+  public void pauseNode(int nodeId) throws Exception {
     processesByNodeId.get(nodeId).sendSignal("STOP");
   }
 
@@ -267,11 +268,11 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** Returns once the broker serves the topic. */
-  void createTopic(String topic, int partitionCount) throws IOException {
+  public void createTopic(String topic, int partitionCount) throws IOException {
     createTopic(new NewTopic(topic, partitionCount, (short) 1));
   }
 
-  void createTopic(NewTopic definition) throws IOException {
+  public void createTopic(NewTopic definition) throws IOException {
     KafkaCluster.await(admin.createTopics(List.of(definition)).all());
     waitUntilServing(new TopicPartition(definition.name(), 0));
   }

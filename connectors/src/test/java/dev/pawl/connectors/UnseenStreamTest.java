@@ -3,6 +3,9 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.LogPosition;
+import dev.pawl.connectors.kafka.Route;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import java.util.List;
