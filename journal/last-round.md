@@ -89,7 +89,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [engine/14](bug-engine-14.md) | fixed in 0.3.0 by [declared layouts](declared-layouts.md) | `LayoutsTest.missedUpgradeIsOneStepOfTheCurrentBinaryAndConfiguration`, `VersionPropertyTest` |
 | [expelled-member](bug-expelled-member.md) | fixed | `StreamStartsTest`, `ExpelledMemberTest` |
 | [fatigue-edge](bug-fatigue-edge.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakRaiseNoCertainLimit` |
-| [stale-marker](proven-restarts.md#open-stale-marker) | fixed on one machine; open with two | `MarkerFileTest.returnFromAnotherDataDirectoryIsNotProven`, `ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` (fails) |
+| [stale-marker](marker-expiry.md) | fixed | `MarkerFileTest.returnFromAnotherDataDirectoryIsNotProven`, `ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped`, `StaleMarkerProbe` |
 | [history-start](bug-history-start.md) | fixed in 0.3.0 | `HistoryStartTest` |
 | [omitted-inputs](complete-replicas.md#open-omitted-inputs) | open | `OmittedInputsCopyTest` (fails) |
 | [forwarded-silence](pipeline-holds.md) | fixed | `SilenceAlertPropertyTest.onlyTheSilentKeyAlertsInLaterStages`, `TimeTest.forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert` |

@@ -48,7 +48,7 @@ The simulator tells a kill from a power loss, and has a fault that restores a st
 
 ## Stale markers on one machine
 
-The [loss below](#open-stale-marker) needed no second machine. A marker is named by its data directory and address, so a node that ran on a copy in another `data-directory` left the first directory's marker valid.
+The [loss below](#stale-marker) needed no second machine. A marker is named by its data directory and address, so a node that ran on a copy in another `data-directory` left the first directory's marker valid.
 A start now deletes the node's other unlocked markers, before it confirms anything.
 
 | How a marker is recognized as the same node's | Verdict |
@@ -63,7 +63,9 @@ Without the deletion, the three cases of `MarkerFileTest.returnFromAnotherDataDi
 
 A start still misses a marker in another `runtime-directory` or of another user, the marker of a copy that is running, and that of another address or network namespace if the start is on an empty directory. Those count as another machine.
 
-## Open: stale-marker
+## stale-marker
+
+It was later closed by an [expiry of the marker](marker-expiry.md), which also covers the nodes that an accepted loss has given up.
 
 A model-run test lost acknowledged messages on three real processes. Node 3 is cut off. Node 1 starts on another machine from a copy of its disk, and waits for 3, until a plain `proceed-without 3`. Nodes 1 and 2 commit.
 Node 1 then returns to its first machine, disk and marker, while 2 is cut off instead of 3. Node 3 never answered the poll, so it still confirms the old lineage. Release 0.2.0 waits there. The model has no overrides.
@@ -76,4 +78,4 @@ At that moment, nodes 1 and 3 hold exactly what they would if node 2 had died an
 | Refuse a plain override for a node that has changed machines | A node cannot tell that from a reboot, which is what the override is for. The disk could record the machine's id. Not tried |
 | Have the override remove the skipped voter for good | It is cut off, and so does not learn that either |
 
-`ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` is its expected failure.
+`ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped` was its expected failure.

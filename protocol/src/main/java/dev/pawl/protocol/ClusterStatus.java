@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param coldReplicaCount replicas that have not yet applied their log and loaded their state
  * @param processes one for each node that has answered
  * @param historyCopyCount the replicas that may still lack history that their peers have
+ * @param overrideDelayMillis the time until the last override takes effect on all nodes, or 0
  */
 public record ClusterStatus(
     long clusterId,
@@ -29,7 +30,8 @@ public record ClusterStatus(
     int clusterVersion,
     int coldReplicaCount,
     List<NodeStatus.ProcessSample> processes,
-    int historyCopyCount) {
+    int historyCopyCount,
+    long overrideDelayMillis) {
 
   /** Returns whether a rolling restart may continue. */
   public boolean isEveryReplicaVoting() {

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochMillis see {@link Clock#getEpochMillis}
  * @param ignoredJumpMillis see {@link Clock#getIgnoredJumpMillis}
  * @param isTimeProvisional see {@link Clock#isProvisional}
+ * @param overrideDelayMillis for how much longer an override waits for restart markers to expire
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -87,7 +88,8 @@ public record NodeStatus(
     List<Integer> stuckGroupIds,
     long epochMillis,
     long ignoredJumpMillis,
-    boolean isTimeProvisional) {
+    boolean isTimeProvisional,
+    long overrideDelayMillis) {
   public static final long NO_CLUSTER = 0;
 
   public ProcessSample toProcessSample() {

@@ -2,6 +2,7 @@ package dev.pawl.replication;
 
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.pawl.replication.TestNetwork.Transit;
 import dev.pawl.replication.quorum.Role;
@@ -11,11 +12,12 @@ import dev.pawl.replication.transport.Message.VotePhase;
 import dev.pawl.replication.transport.Message.VoteRequest;
 import dev.pawl.replication.transport.Message.VoteResponse;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Processes that restart with their markers, on their last machine or on an earlier one. */
 class ProvenRestartTest {
@@ -136,7 +138,6 @@ class ProvenRestartTest {
   }
 
   @Test
-  @ExpectedFailure(value = "stale-marker", message = "normal on its first machine")
   void staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped() {
     cluster.network.isolate(c);
     SimulatedDisk.Copy firstMachine = b.moveToOtherMachine();
@@ -146,6 +147,43 @@ class ProvenRestartTest {
     cluster.waitUntil("the moved node recovers", () -> b.isNormal(GROUP));
 
     checkRollBackWaits(firstMachine);
+  }
+
+  @Test
+  void overrideWaitsOnlyWhileARunningNodeMayHaveAValidMarkerElsewhere() {
+    c.kill();
+    b.restart();
+    cluster.runFor(20_000);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.sendOverride(List.of(c.id), List.of());
+      assertThat(b.getHost().getOverrideDelayMillis())
+          .isCloseTo(12_000 - count * 5_900L, within(200L));
+      cluster.runFor(5_900);
+      assertThat(b.isNormal(GROUP)).isFalse();
+    }
+
+    assertThat(cluster.commitCommands(3)).isLessThan(3_000);
+    cluster.sendOverride(List.of(c.id), List.of());
+    assertThat(cluster.getOverrideDelayMillis()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"28000, true", "30000, false"})
+  void restartIsProvenOnlyWithinTheLifetimeOfItsMarker(long downtimeMillis, boolean isProven) {
+    cluster.runFor(100_000);
+    c.kill();
+    b.killProcess();
+    cluster.runFor(downtimeMillis);
+
+    b.start();
+    cluster.runFor(100);
+    b.restartProcess();
+    cluster.runFor(5_000);
+
+    assertThat(b.isNormal(GROUP)).isEqualTo(isProven);
+    c.start();
+    cluster.healAndConverge(voters);
   }
 
   @Test
@@ -208,7 +246,7 @@ class ProvenRestartTest {
 
   @Test
   void replicasThatAnAcceptedLossHasGivenUpDoNotResumeBesideTheSurvivor() {
-    giveUpNodesAAndB();
+    giveUpNodesAAndBWithFrozenMarkers();
 
     cluster.network.heal();
     List.of(a, b).forEach(TestNode::start);
@@ -220,8 +258,22 @@ class ProvenRestartTest {
   }
 
   @Test
-  void replicasThatHaveResumedWithoutTheSurvivorElectNobodyInItsEpoch() {
+  void replicasThatAnAcceptedLossHasGivenUpDoNotResumeWithoutTheSurvivor() {
+    cluster.runFor(100_000);
     giveUpNodesAAndB();
+
+    List.of(a, b).forEach(TestNode::start);
+    cluster.runFor(5_000);
+
+    assertThat(List.of(a, b)).noneMatch(node -> node.isNormal(GROUP));
+    cluster.network.heal();
+    cluster.move(voters, 1);
+    cluster.healAndConverge(voters);
+  }
+
+  @Test
+  void replicasThatHaveResumedWithoutTheSurvivorElectNobodyInItsEpoch() {
+    giveUpNodesAAndBWithFrozenMarkers();
     List.of(a, b).forEach(TestNode::start);
     cluster.waitUntil("A is normal", () -> a.isNormal(GROUP) && b.isNormal(GROUP));
     List.of(a, b).forEach(TestNode::restartProcess);
@@ -249,6 +301,12 @@ class ProvenRestartTest {
     List.of(a, b).forEach(TestNode::killProcess);
     cluster.getChecker(GROUP).allowLoss(cluster.acceptDataLoss(a.id, b.id));
     cluster.commitCommands(3);
+  }
+
+  /** As on machines whose clocks stand still, so that the markers do not expire. */
+  private void giveUpNodesAAndBWithFrozenMarkers() {
+    List.of(a, b).forEach(node -> node.disk.freezeUptime());
+    giveUpNodesAAndB();
   }
 
   private SimulatedDisk.Copy moveAndRecover(TestNode node) {

@@ -51,6 +51,8 @@ final class Simulation {
     int nodeCount = voterCount + (hasMoves ? random.nextInt(1, 4) : 0);
     ReplicationConfig config =
         random.nextInt(4) == 0 ? ReplicationConfig.DEFAULT : TestCluster.SMALL_CONFIG;
+    // Overrides wait for that time, and must take effect between the faults.
+    config = losesMajorities ? config.withMarkerLifetime(250L << (seed % 4)) : config;
     cluster = new TestCluster(random.nextLong(), nodeCount, config);
     cluster.usesReferences = seed % 2 == 0;
     cluster.keepsMarkerBesideOldDisk = seed % 3 == 0;

@@ -154,8 +154,23 @@ public final class TestCluster {
     return applyOverride(lostIds.stream().filter(id -> !getNode(id).isUp()).toList(), lostIds);
   }
 
+  /** Like {@link #sendOverride}, and runs until the override takes effect. */
+  public long applyOverride(List<Integer> downNodeIds, List<Integer> lostNodeIds) {
+    long epoch = sendOverride(downNodeIds, lostNodeIds);
+    runFor(getOverrideDelayMillis());
+    return epoch;
+  }
+
+  public long getOverrideDelayMillis() {
+    return nodes.stream()
+        .filter(TestNode::isUp)
+        .mapToLong(node -> node.getHost().getOverrideDelayMillis())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the override's history epoch. */
-  long applyOverride(List<Integer> downNodeIds, List<Integer> lostNodeIds) {
+  long sendOverride(List<Integer> downNodeIds, List<Integer> lostNodeIds) {
     List<TestNode> running =
         nodes.stream().filter(node -> node.isUp() && !downNodeIds.contains(node.id)).toList();
     Map<Integer, List<Integer>> holderIdsByGroupId = new HashMap<>();

@@ -51,7 +51,7 @@ final class TestOperator {
       }
       goneNodes.forEach(node -> node.disk.wipe());
     }
-    long epoch = cluster.applyOverride(downIds, lostIds);
+    long epoch = cluster.sendOverride(downIds, lostIds);
     if (hasAcceptedLoss) {
       placements.forEach(placement -> cluster.getChecker(placement.groupId()).allowLoss(epoch));
     }

@@ -103,4 +103,10 @@ public interface Storage {
    * then. Unlike a {@link #sync}, that takes effect at once, even on a hung disk.
    */
   void requireSyncForContinuity();
+
+  /**
+   * Lets a restart keep the continuity id if the next process starts within {@code lifetimeMillis}
+   * from now. No later one does, and none before the first call.
+   */
+  void renewRestartMarker(long lifetimeMillis);
 }

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class RestartMarkerTest {
+  private static final Duration LIFETIME = Duration.ofSeconds(30);
   private static final int GROUP = 1;
 
   private final SimulatedNode node = new SimulatedNode(1);
@@ -28,6 +29,34 @@ class RestartMarkerTest {
 
     assertThat(getContinuityId()).isNotEqualTo(continuityId);
     assertThat(node.getLog(GROUP).hasLostCommits()).isFalse();
+  }
+
+  @Test
+  void markerExpiresAfterItsLastRenewal() {
+    long continuityId = commitEntry();
+    for (int count = 0; count < 2; count++) {
+      node.runFor(LIFETIME.minusSeconds(1));
+      node.kill();
+      assertThat(getContinuityId()).isEqualTo(continuityId);
+    }
+
+    node.runFor(LIFETIME);
+    node.kill();
+
+    assertThat(getContinuityId()).isNotEqualTo(continuityId);
+    assertThat(node.getLog(GROUP).hasLostCommits()).isFalse();
+  }
+
+  @Test
+  void expiredMarkerStillExposesAnOldCopy() {
+    commitEntry();
+    SimulatedDisk.Copy copy = disk.copy();
+    commitEntry();
+    node.runFor(LIFETIME);
+
+    restore(copy);
+
+    assertThat(node.getLog(GROUP).hasLostCommits()).isTrue();
   }
 
   @Test
@@ -160,6 +189,7 @@ class RestartMarkerTest {
   }
 
   private long getContinuityId() {
+    node.getStorage().renewRestartMarker(LIFETIME.toMillis());
     return node.getStorage().getContinuityId();
   }
 }

@@ -127,13 +127,15 @@ public final class ClusterCommand {
               paramLabel = "ID",
               arity = "1..*",
               description = "The nodes that 'cluster status' names.")
-          List<Integer> nodeIds) {
+          List<Integer> nodeIds)
+      throws IOException {
     ClusterStatus status = PawlClient.callOnce(cluster.getClientOptions(), new GetClusterStatus());
     StatusReport.describeDisks(status).forEach(getOut()::println);
     getOut().flush();
     PawlClient.callOnce(
         cluster.getClientOptions(),
         new ProceedWithout(nodeIds, acceptsDataLoss, status.processes()));
+    new ClusterOperator(cluster.getCredentials()).waitForOverride(this::printOverrideDelay);
     for (int nodeId : nodeIds) {
       getOut().printf("Replicas no longer wait for node %d.%n", nodeId);
     }
@@ -147,6 +149,14 @@ public final class ClusterCommand {
                   ? "A pipeline that has lost forwarded messages is held. To list its streams, run 'pawl cluster status --wait 30m --pipelines'."
                   : "Below cluster version 4, no pipeline is held: forwarded messages may be missing, or apply twice after a resend.");
     }
+  }
+
+  private void printOverrideDelay(Duration delay) {
+    getOut()
+        .printf(
+            "Waiting %d s for restart markers to expire. Start or restart no node meanwhile. Interrupting this command does not cancel the override.%n",
+            Math.ceilDiv(delay.toMillis(), 1_000));
+    getOut().flush();
   }
 
   private PrintWriter getOut() {

@@ -84,6 +84,7 @@ public final class StatusSummary {
     summary.problems.addAll(losses.getProblems());
     List<ClusterStatus.Blocker> blockers = new ArrayList<>(losses.getBlockers());
     blockers.addAll(summary.findBlockers(losses, leaderless));
+    summary.describeOverrideDelay();
     summary.removeSuspendedLeaders(leaderIds);
     summary.problems.addAll(LossSummary.describePipelines(catalog));
     return new ClusterStatus(
@@ -98,7 +99,8 @@ public final class StatusSummary {
         catalog.getCluster().clusterVersion(),
         statusesByNode.values().stream().mapToInt(NodeStatus::coldReplicaCount).sum(),
         statusesByNode.values().stream().map(NodeStatus::toProcessSample).toList(),
-        statusesByNode.values().stream().mapToInt(NodeStatus::historyCopyCount).sum());
+        statusesByNode.values().stream().mapToInt(NodeStatus::historyCopyCount).sum(),
+        summary.getOverrideDelayMillis());
   }
 
   /**
@@ -214,6 +216,22 @@ public final class StatusSummary {
         status.usage(),
         diskAges.findAge(status),
         status.maxClusterVersion());
+  }
+
+  private long getOverrideDelayMillis() {
+    return statusesByNode.values().stream()
+        .mapToLong(NodeStatus::overrideDelayMillis)
+        .max()
+        .orElse(0);
+  }
+
+  private void describeOverrideDelay() {
+    long delayMillis = getOverrideDelayMillis();
+    if (delayMillis > 0) {
+      problems.add(
+          "The last proceed-without takes effect in %d s, once the restart markers of ended processes have expired. Until then, start or restart no node."
+              .formatted(Math.ceilDiv(delayMillis, 1_000)));
+    }
   }
 
   private List<Integer> findLeaders() {

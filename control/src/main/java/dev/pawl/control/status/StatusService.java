@@ -228,7 +228,8 @@ public final class StatusService {
         getGroupIds(replicas, ReplicaStatus::isStuck),
         clock.getEpochMillis(),
         clock.getIgnoredJumpMillis(),
-        clock.isProvisional());
+        clock.isProvisional(),
+        catalogHost.getOverrideDelayMillis());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,8 @@ public final class ReplicaHost {
   /** The committed entries that one turn applies, shared among its active groups. */
   private static final int APPLY_BUDGET_BYTES = 1 << 20;
 
+  private static final int MARKER_RENEWALS_PER_LIFETIME = 30;
+
   private final HostContext context;
   private final DeferredFrames deferredFrames;
   private final DamagedReplicas damagedReplicas;
@@ -58,6 +61,8 @@ public final class ReplicaHost {
    * Changes when a group is removed: one that is opened again has lost its data, as in a restart.
    */
   private long replicaBootId;
+
+  private long nextMarkerRenewalNanos;
 
   /**
    * Creates a host with no open group.
@@ -346,14 +351,20 @@ public final class ReplicaHost {
   }
 
   /**
-   * Puts an operator's override in force for 60 election timeouts, also for the groups that open
-   * meanwhile. Call it on every host of every running node. A group that can continue without the
-   * override is not affected; {@link QuorumRules} says what it allows the others.
+   * Puts an operator's override in force, after {@link #getOverrideDelayMillis} and until 60
+   * election timeouts from now, also for the groups that open meanwhile. Call it on every host of
+   * every running node. A group that can continue without the override is not affected; {@link
+   * QuorumRules} says what it allows the others.
    */
   public void applyOverride(OperatorOverride override) {
     beginEvent();
     context.overrides.add(override);
     groupsById.values().forEach(Group::activate);
+  }
+
+  /** Returns for how much longer the last override waits for restart markers to expire. */
+  public long getOverrideDelayMillis() {
+    return Math.ceilDiv(context.overrides.getDelayNanos(), TimeUnit.MILLISECONDS.toNanos(1));
   }
 
   /** Returns whether an override has ended the wait for {@code nodeId}. */
@@ -432,12 +443,23 @@ public final class ReplicaHost {
       List.copyOf(groupsById.values()).forEach(Group::onHeartbeatInterval);
       damagedReplicas.deleteReplacedData();
       checkClock();
+      renewRestartMarker();
       context.handoverPacer.setWarmingUp(groupsById.values().stream().anyMatch(Group::isWarmingUp));
     }
     // No acknowledgement waits for a follower to apply, so the sync and the frames go first.
     processActiveGroups(0);
     processActiveGroups(APPLY_BUDGET_BYTES);
     scheduler.endTurn();
+  }
+
+  private void renewRestartMarker() {
+    if (context.getNowNanos() >= nextMarkerRenewalNanos) {
+      long lifetimeMillis = context.config.markerLifetimeMillis();
+      context.storage.renewRestartMarker(lifetimeMillis);
+      nextMarkerRenewalNanos =
+          context.getNowNanos()
+              + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis) / MARKER_RENEWALS_PER_LIFETIME;
+    }
   }
 
   /** A follower may hear only from its leader, which leads only with the clock of a quorum. */

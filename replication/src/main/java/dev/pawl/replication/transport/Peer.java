@@ -78,6 +78,9 @@ public final class Peer {
   /** The history epoch of the override that set {@link #lossAcceptedUntilNanos}. */
   public long lossAcceptedEpoch;
 
+  /** The {@link Scheduler} time since which overrides have declared this node stopped. */
+  public long declaredStoppedNanos;
+
   public Peer(int nodeId) {
     this.nodeId = nodeId;
   }

@@ -29,6 +29,7 @@ import java.util.stream.Gatherers;
 public final class ClusterOperator {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration OVERRIDE_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROBE_CONCURRENCY = 32;
 
   private final Credentials credentials;
@@ -101,6 +102,15 @@ public final class ClusterOperator {
   public ClusterStatus waitUntilHistoryCopied(Duration timeout) throws IOException {
     return waitForStatus(
         timeout, () -> {}, status -> isReady(status) && status.historyCopyCount() == 0);
+  }
+
+  /** Waits until the last override takes effect. {@code onDelay} gets a positive remaining time. */
+  public void waitForOverride(Consumer<Duration> onDelay) throws IOException {
+    long delayMillis = waitForStatus(OVERRIDE_TIMEOUT, () -> {}, _ -> true).overrideDelayMillis();
+    if (delayMillis > 0) {
+      onDelay.accept(Duration.ofMillis(delayMillis));
+      waitForStatus(OVERRIDE_TIMEOUT, () -> {}, status -> status.overrideDelayMillis() == 0);
+    }
   }
 
   private ClusterStatus waitForStatus(

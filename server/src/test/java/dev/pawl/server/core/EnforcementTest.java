@@ -300,7 +300,7 @@ class EnforcementTest {
           ErrorCode.PERMISSION_DENIED, "node", () -> cluster.callNode(nodeId, session, refused));
     }
     assertThat(cluster.callNode(nodeId, new GetNodeStatus()).highestHistoryEpoch()).isZero();
-    cluster.callNode(nodeId, override);
+    cluster.await(cluster.submit(nodeId, Principal.OPERATOR, override));
     assertThat(cluster.callNode(nodeId, new GetNodeStatus()).highestHistoryEpoch()).isPositive();
 
     cluster.heal();

@@ -230,7 +230,12 @@ final class TestCluster {
   }
 
   <R extends Record> R callNode(int nodeId, Request<R> request) {
-    return await(submit(nodeId, Principal.OPERATOR, request));
+    R answer = await(submit(nodeId, Principal.OPERATOR, request));
+    if (request instanceof NodeRequest.ProceedWithout) {
+      // As the command does.
+      events.runFor(callNode(nodeId, new GetClusterStatus()).overrideDelayMillis());
+    }
+    return answer;
   }
 
   /** Calls a node on a connection that was opened with a token of the catalog. */

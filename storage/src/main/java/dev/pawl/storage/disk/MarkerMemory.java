@@ -19,6 +19,11 @@ public interface MarkerMemory extends AutoCloseable {
 
         @Override
         public void write(byte[] content) {}
+
+        @Override
+        public long readUptimeMillis() {
+          return 0;
+        }
       };
 
   /** Returns the last content that an earlier process has written, or an empty array. */
@@ -26,6 +31,9 @@ public interface MarkerMemory extends AutoCloseable {
 
   /** Replaces the content atomically, without blocking, or throws an unchecked exception. */
   void write(byte[] content);
+
+  /** Returns the time since the kernel's boot, suspensions included, without blocking. */
+  long readUptimeMillis();
 
   /**
    * Deletes this node's other markers on this machine, unless a running process has them.

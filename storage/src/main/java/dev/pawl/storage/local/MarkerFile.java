@@ -40,6 +40,7 @@ public final class MarkerFile implements MarkerMemory {
   private static final Path DEFAULT_RUNTIME_DIRECTORY = Path.of("/dev/shm");
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkerFile.class);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Path UPTIME_FILE = Path.of("/proc/uptime");
   private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
@@ -76,6 +77,9 @@ public final class MarkerFile implements MarkerMemory {
   /** Unlike a channel, it stays open when a thread is interrupted. */
   private final RandomAccessFile file;
 
+  /** Stays open, so that a process that has run out of descriptors still renews its marker. */
+  private final RandomAccessFile uptimeFile;
+
   private final Path path;
   private final String endpoint;
   private final byte[] header;
@@ -97,6 +101,7 @@ public final class MarkerFile implements MarkerMemory {
             .toByteArray();
     // Allocates the page, so that no later write needs space.
     writeContent(earlierContent);
+    uptimeFile = new RandomAccessFile(UPTIME_FILE.toFile(), "r");
   }
 
   /**
@@ -158,6 +163,19 @@ public final class MarkerFile implements MarkerMemory {
     }
   }
 
+  /** The file's first field is {@code CLOCK_BOOTTIME}, in seconds. */
+  @Override
+  public synchronized long readUptimeMillis() {
+    byte[] buffer = new byte[64];
+    try {
+      uptimeFile.seek(0);
+      String text = new String(buffer, 0, uptimeFile.read(buffer), UTF_8);
+      return Math.round(Double.parseDouble(text.substring(0, text.indexOf(' '))) * 1_000);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + UPTIME_FILE, e);
+    }
+  }
+
   /** A marker with this endpoint is this node's too: the node may have started on an empty disk. */
   @Override
   public void deleteOtherMarkers(Predicate<byte[]> isOfSameDisk) throws IOException {
@@ -173,7 +191,7 @@ public final class MarkerFile implements MarkerMemory {
 
   @Override
   public void close() {
-    try {
+    try (uptimeFile) {
       file.close();
     } catch (IOException e) {
       LOGGER.warn("Cannot close the restart marker", e);

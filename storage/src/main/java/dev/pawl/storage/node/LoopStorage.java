@@ -133,6 +133,11 @@ final class LoopStorage implements Storage {
     wal.sync(node.getRestartMarker()::resume);
   }
 
+  @Override
+  public void renewRestartMarker(long lifetimeMillis) {
+    node.getRestartMarker().renew(lifetimeMillis);
+  }
+
   /** The store reports the damage once it has kept the group's rows. */
   private void onLogDamaged(int groupId, DamagedDataException damage) {
     openStore(groupId);

@@ -52,6 +52,7 @@ public final class SimulatedDisk {
   private @Nullable NodeStorage storage;
   private StorageConfig config = SMALL_CONFIG;
   private byte[] marker = Bytes.EMPTY;
+  private long maxUptimeNanos = Long.MAX_VALUE;
 
   /** What the node's files may take in all. They are far too small to fill the whole volume. */
   private long capacityBytes = TOTAL_BYTES;
@@ -145,6 +146,12 @@ public final class SimulatedDisk {
               marker = content;
             }
           }
+
+          @Override
+          public long readUptimeMillis() {
+            return Duration.ofNanos(Math.min(scheduler.getMonotonicNanos(), maxUptimeNanos))
+                .toMillis();
+          }
         };
     return new Platform(files, threads, scheduler, random, markerMemory);
   }
@@ -196,6 +203,11 @@ public final class SimulatedDisk {
       marker = copy.marker;
       copy.marker = null;
     }
+  }
+
+  /** Stops the clock by which the restart marker expires. */
+  public void freezeUptime() {
+    maxUptimeNanos = scheduler.getMonotonicNanos();
   }
 
   /** Makes the disk slow, by adding {@code extraLatencyNanos} to each later sync; 0 heals it. */

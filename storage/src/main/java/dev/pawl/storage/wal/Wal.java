@@ -81,6 +81,7 @@ public final class Wal implements Closeable {
       RandomGenerator random,
       StorageContext context)
       throws IOException {
+    long startMillis = markerMemory.readUptimeMillis();
     directory = new WalDirectory(context.files(), path);
     recovery = WalRecovery.recover(directory, context.damageCounter());
     metrics = new WalMetrics(context.clock());
@@ -92,7 +93,7 @@ public final class Wal implements Closeable {
     reclaimerThread = context.threads().createPool("wal-reclaimer", 1);
     tasks = context.tasks();
     tail = recovery.tail();
-    restartMarker = new RestartMarker(directory, tail, markerMemory, random);
+    restartMarker = new RestartMarker(directory, tail, markerMemory, startMillis, random);
     if (restartMarker.isDiskOld()) {
       tail.index().getGroups().forEach(group -> group.getState().markLostCommits());
     }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.storage.Format1Check;
+import dev.pawl.storage.Storage;
 import dev.pawl.storage.disk.MarkerMemory;
 import dev.pawl.storage.node.NodeStorage;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -124,6 +126,20 @@ class MarkerFileTest {
   }
 
   @Test
+  void uptimeAdvancesInMilliseconds() throws Exception {
+    try (MarkerMemory marker = open("data", ADDRESS)) {
+      long startNanos = System.nanoTime();
+      long startMillis = marker.readUptimeMillis();
+      Thread.sleep(100);
+      long elapsedMillis = marker.readUptimeMillis() - startMillis;
+
+      // The kernel reports hundredths of a second.
+      assertThat(elapsedMillis)
+          .isBetween(90L, Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + 11);
+    }
+  }
+
+  @Test
   void runtimeDirectoryMustBeATmpfs() {
     assertThatThrownBy(() -> MarkerFile.open(Path.of("/proc"), directory, ADDRESS))
         .hasMessageContaining("runtime-directory /proc is unusable")
@@ -150,7 +166,9 @@ class MarkerFileTest {
             open(dataName, address),
             Format1Check.NONE,
             Throwable::printStackTrace)) {
-      return storage.createLoopStorage(Runnable::run).getContinuityId();
+      Storage loopStorage = storage.createLoopStorage(Runnable::run);
+      loopStorage.renewRestartMarker(Duration.ofHours(1).toMillis());
+      return loopStorage.getContinuityId();
     }
   }
 

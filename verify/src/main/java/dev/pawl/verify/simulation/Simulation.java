@@ -36,6 +36,7 @@ import dev.pawl.verify.simulation.probes.AvailabilityProbe;
 import dev.pawl.verify.simulation.probes.MergeProbe;
 import dev.pawl.verify.simulation.probes.RefusalProbe;
 import dev.pawl.verify.simulation.probes.SourceRenewalProbe;
+import dev.pawl.verify.simulation.probes.StaleMarkerProbe;
 import dev.pawl.verify.simulation.probes.SteadyLoadProbe;
 import dev.pawl.verify.simulation.workload.Administrator;
 import dev.pawl.verify.simulation.workload.DeadLetterDrain;
@@ -247,6 +248,8 @@ public final class Simulation {
         .checkProgress(workload.topology.getPartitions());
     new SourceRenewalProbe(environment, cluster, this::waitUntil).checkRenewal();
     new AvailabilityProbe(environment, cluster, operator, this::waitUntil).checkAvailability();
+    new StaleMarkerProbe(environment, cluster, operator, this::waitUntil)
+        .checkReturnToStaleMarker();
   }
 
   private void checkReplays(Topology topology, int partition) {

@@ -21,11 +21,23 @@ import org.slf4j.LoggerFactory;
  * gives the WAL an empty file whose name has a new nonce, so a disk that has run without this
  * marker never matches it. A <em>continuity</em> is a sequence of starts, of which each but the
  * first was proven.
+ *
+ * <p>A marker that is not {@linkplain #renew renewed} expires. It then proves no start, but still
+ * exposes an old disk.
  */
 public final class RestartMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestartMarker.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String FILE_PREFIX = "start-";
+
+  /** The uptimes of the machine at which a start can be proven. */
+  private record Validity(long startMillis, long endMillis) {
+    static final Validity NONE = new Validity(0, 0);
+
+    boolean contains(long uptimeMillis) {
+      return startMillis <= uptimeMillis && uptimeMillis < endMillis;
+    }
+  }
 
   /**
    * The marker's content.
@@ -41,7 +53,8 @@ public final class RestartMarker {
       long firstPosition,
       long position,
       boolean isOld,
-      boolean isSuspended) {
+      boolean isSuspended,
+      Validity validity) {
     String getContinuityPrefix() {
       return FILE_PREFIX + String.format(Locale.ROOT, "%016x-", continuityId);
     }
@@ -54,7 +67,8 @@ public final class RestartMarker {
       WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
       writer.writeLong(directoryId).writeLong(continuityId).writeLong(nonce);
       writer.writeLong(firstPosition).writeLong(position);
-      return writer.writeBoolean(isOld).writeBoolean(isSuspended).toByteArray();
+      writer.writeBoolean(isOld).writeBoolean(isSuspended);
+      return writer.writeLong(validity.startMillis()).writeLong(validity.endMillis()).toByteArray();
     }
 
     static @Nullable Content decode(byte[] encoded) {
@@ -69,7 +83,8 @@ public final class RestartMarker {
           reader.readLong(),
           reader.readLong(),
           reader.readBoolean(),
-          reader.readBoolean());
+          reader.readBoolean(),
+          new Validity(reader.readLong(), reader.readLong()));
     }
   }
 
@@ -79,12 +94,18 @@ public final class RestartMarker {
   private final Content initial;
   private long position;
   private int suspensionCount;
+  private Validity validity;
 
-  /** Compares the recovered WAL with the marker of the previous process. Nothing is written yet. */
+  /**
+   * Compares the recovered WAL with the marker of the previous process. Nothing is written yet.
+   *
+   * @param startMillis the machine's uptime before the recovery of the WAL
+   */
   public RestartMarker(
       WalDirectory directory,
       SegmentScanner.Result tail,
       MarkerMemory memory,
+      long startMillis,
       RandomGenerator random)
       throws IOException {
     this.directory = directory;
@@ -102,6 +123,7 @@ public final class RestartMarker {
     if (previous != null
         && !isOld
         && !previous.isSuspended()
+        && previous.validity().contains(startMillis)
         && tail.damage() == null
         && earlierFileNames.equals(List.of(previous.getFileName()))) {
       initial =
@@ -112,10 +134,13 @@ public final class RestartMarker {
               previous.firstPosition(),
               position,
               false,
-              false);
+              false,
+              previous.validity());
     } else {
-      initial = new Content(directoryId, nonce, nonce, position, position, isOld, false);
+      initial =
+          new Content(directoryId, nonce, nonce, position, position, isOld, false, Validity.NONE);
     }
+    validity = initial.validity();
     if (isOld) {
       LOGGER.warn(
           directory.path()
@@ -162,6 +187,13 @@ public final class RestartMarker {
     writeContent();
   }
 
+  /** Lets the marker prove a start within {@code lifetimeMillis} from now. */
+  public synchronized void renew(long lifetimeMillis) {
+    long nowMillis = memory.readUptimeMillis();
+    validity = new Validity(nowMillis, nowMillis + lifetimeMillis);
+    writeContent();
+  }
+
   /** Leaves the next start unproven, unless {@link #resume} follows. Calls may overlap. */
   public synchronized void suspend() {
     suspensionCount++;
@@ -195,7 +227,8 @@ public final class RestartMarker {
                 initial.firstPosition(),
                 position,
                 initial.isOld() && position == initial.position(),
-                suspensionCount > 0)
+                suspensionCount > 0,
+                validity)
             .encode());
   }
 }

@@ -188,6 +188,11 @@ public final class DurabilityMonitor {
     }
 
     @Override
+    public void renewRestartMarker(long lifetimeMillis) {
+      storage.renewRestartMarker(lifetimeMillis);
+    }
+
+    @Override
     public void deleteGroup(int groupId) {
       if (!isHandlingDamage) {
         history.checkDeletion(nodeId, groupId);

@@ -94,7 +94,9 @@ public record Scenario(
             (int) environment.drawLogUniform(1 << 12, 1 << 20),
             environment.drawLogUniform(1 << 8, 1 << 20),
             environment.drawLogUniform(1 << 20, 1 << 26),
-            MAX_CLOCK_SKEW_MILLIS),
+            MAX_CLOCK_SKEW_MILLIS,
+            // Overrides wait for the markers' lifetime, and must take effect between the faults.
+            heartbeatIntervalMillis * (usesOverride ? 10 : 60)),
         new ControlConfig(
             environment.drawLogUniform(700, isLong ? 2_000 : 10_000),
             environment.drawLogUniform(300, 5_000),
