@@ -3,6 +3,10 @@ package dev.pawl.bench;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.bench.tenants.Language;
+import dev.pawl.bench.tenants.RuleSet;
+import dev.pawl.bench.tenants.TenantsOptions;
+import dev.pawl.bench.workload.Workload;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClientGroup;
@@ -50,9 +54,33 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--workload",
       paramLabel = "NAME",
       description = "One of ${COMPLETION-CANDIDATES} (default: fleet).")
-  private WorkloadKind workload = WorkloadKind.FLEET;
+  private WorkloadKind kind = WorkloadKind.FLEET;
+
+  @Option(
+      names = "--tenants",
+      paramLabel = "N",
+      description = "Tenants of the tenants workload (default: 3000, or one per 20 keys).")
+  private @Nullable Integer tenantCount;
+
+  @Option(
+      names = "--language",
+      paramLabel = "NAME",
+      description = "Only the tenants workload's rules in one of ${COMPLETION-CANDIDATES}.")
+  private @Nullable Language language;
+
+  @Option(
+      names = "--rules",
+      paramLabel = "NAME",
+      description = "Only those of its rules that are ${COMPLETION-CANDIDATES}.")
+  private @Nullable RuleSet ruleSet;
 
   @Mixin private TemporaryClusterOptions temporaryClusterOptions = new TemporaryClusterOptions();
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "PATH",
+      description = "Runs the temporary cluster with another installation's bin/pawl.")
+  private @Nullable Path launcher;
 
   @Option(
       names = "--rate",
@@ -60,7 +88,7 @@ public final class BenchCommand implements Callable<Integer> {
       converter = RateConverter.class,
       description =
           "Messages per second, or a search for the maximum (default: 400000; rewrite: 50000;"
-              + " script: 100000).")
+              + " script: 100000; tenants: 200000).")
   private @Nullable Long rate;
 
   @Option(
@@ -88,7 +116,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--keys",
       paramLabel = "N",
-      description = "Keys (default: 2000000; zipf: 1000000).")
+      description = "Keys (default: 2000000; zipf: 1000000; tenants: 1500000).")
   private @Nullable Integer keyCount;
 
   @Option(
@@ -129,14 +157,19 @@ public final class BenchCommand implements Callable<Integer> {
     if (temporaryClusterOptions.hasSettings() && clusterOptions.isSpecified()) {
       throw createUsageError("--set configures only a temporary cluster");
     }
+    if (launcher != null && (clusterOptions.isSpecified() || fault == Fault.KILL)) {
+      throw createUsageError("--launcher cannot be combined with a given cluster or --fault kill");
+    }
     LocalClusterSpec clusterSpec = temporaryClusterOptions.createSpec(getCommandLine());
     try (ClientGroup group = groupOptions.joinGroup(clusterOptions)) {
       BenchmarkOptions options = createOptions(group);
       group.requireEqualOptions(options);
+      Workload workload = options.createWorkload();
+      workload.prepareOracle();
       return printResult(
           clusterOptions.isSpecified()
-              ? runOnGivenCluster(options, group)
-              : runOnTemporaryCluster(options, clusterSpec, group));
+              ? runOnGivenCluster(options, workload, group)
+              : runOnTemporaryCluster(options, workload, clusterSpec, group));
     }
   }
 
@@ -144,13 +177,14 @@ public final class BenchCommand implements Callable<Integer> {
     // Small enough for programs that read JSON numbers as doubles.
     long newSeed = ThreadLocalRandom.current().nextLong(1L << 48);
     long commonSeed = group.exchange(newSeed, Long.class).getFirst();
-    Duration timedDuration = requireNonNullElse(duration, workload.getDefaultDuration());
+    Duration timedDuration = requireNonNullElse(duration, kind.getDefaultDuration());
     try {
       return new BenchmarkOptions(
-          workload,
+          kind,
+          new TenantsOptions(tenantCount, language, ruleSet),
           requireNonNullElse(seed, commonSeed),
-          requireNonNullElse(keyCount, workload.getDefaultKeyCount()),
-          requireNonNullElse(rate, workload.getDefaultRate()),
+          requireNonNullElse(keyCount, kind.getDefaultKeyCount()),
+          requireNonNullElse(rate, kind.getDefaultRate()),
           trialRates,
           timedDuration,
           requireNonNullElse(warmUp, BenchmarkOptions.getDefaultWarmUp(timedDuration)),
@@ -165,23 +199,31 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private BenchmarkResult runOnTemporaryCluster(
-      BenchmarkOptions options, LocalClusterSpec clusterSpec, ClientGroup group)
+      BenchmarkOptions options, Workload workload, LocalClusterSpec clusterSpec, ClientGroup group)
       throws IOException, InterruptedException {
     printProgress("starting %d nodes; seed %d".formatted(clusterSpec.nodeCount(), options.seed()));
+    if (launcher != null) {
+      try (var launched = new LaunchedCluster()) {
+        TargetCluster cluster = TargetCluster.ofTemporary(launched.start(launcher, clusterSpec));
+        return Benchmark.run(options, workload, cluster, group, this::printProgress);
+      }
+    }
     try (LocalCluster cluster = LocalCluster.startTemporary(clusterSpec)) {
-      return Benchmark.run(options, TargetCluster.ofTemporary(cluster), group, this::printProgress);
+      return Benchmark.run(
+          options, workload, TargetCluster.ofTemporary(cluster), group, this::printProgress);
     }
   }
 
   /** On Ctrl-C, lets the benchmark undo its fault and remove its tenants and subscription. */
-  private BenchmarkResult runOnGivenCluster(BenchmarkOptions options, ClientGroup group)
+  private BenchmarkResult runOnGivenCluster(
+      BenchmarkOptions options, Workload workload, ClientGroup group)
       throws IOException, InterruptedException {
     var cluster = new TargetCluster(clusterOptions.getClientOptions(), findLocalCluster(), false);
     Thread runner = Thread.currentThread();
     var finished = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptAndWait(runner, finished)));
     try {
-      return Benchmark.run(options, cluster, group, this::printProgress);
+      return Benchmark.run(options, workload, cluster, group, this::printProgress);
     } finally {
       finished.countDown();
     }

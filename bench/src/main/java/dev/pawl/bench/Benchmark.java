@@ -28,6 +28,7 @@ public final class Benchmark {
 
   private Benchmark(
       BenchmarkOptions options,
+      Workload workload,
       TargetCluster cluster,
       ClientGroup group,
       Consumer<String> progress) {
@@ -35,15 +36,16 @@ public final class Benchmark {
     this.cluster = cluster;
     this.group = group;
     this.progress = progress;
-    workload =
-        options
-            .workload()
-            .createWorkload(options.seed(), options.keyCount(), options.clientCount());
+    this.workload = workload;
   }
 
   /** Runs this client's share, and returns the result of the whole {@code group}. */
   public static BenchmarkResult run(
-      BenchmarkOptions options, TargetCluster cluster, ClientGroup group, Consumer<String> progress)
+      BenchmarkOptions options,
+      Workload workload,
+      TargetCluster cluster,
+      ClientGroup group,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     Fault fault = options.fault();
     if (fault != null
@@ -54,7 +56,7 @@ public final class Benchmark {
           ErrorCode.INVALID_ARGUMENT,
           "fault " + fault + " needs the data directory of a cluster on this machine");
     }
-    return new Benchmark(options, cluster, group, progress).deployAndRun();
+    return new Benchmark(options, workload, cluster, group, progress).deployAndRun();
   }
 
   private BenchmarkResult deployAndRun() throws IOException, InterruptedException {

@@ -1,5 +1,8 @@
 package dev.pawl.bench;
 
+import dev.pawl.bench.tenants.TenantsOptions;
+import dev.pawl.bench.tenants.TenantsWorkload;
+import dev.pawl.bench.workload.Workload;
 import dev.pawl.bench.workload.WorkloadKind;
 import java.time.Duration;
 import java.util.Collections;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BenchmarkOptions(
     WorkloadKind workload,
+    TenantsOptions tenantsOptions,
     long seed,
     int keyCount,
     long messagesPerSecond,
@@ -51,6 +55,14 @@ public record BenchmarkOptions(
     checkRange("warm-up in seconds", warmUp.toSeconds(), 0, MAX_DURATION.toSeconds());
     checkRange("generator thread count", generatorThreadCount, 0, MAX_GENERATOR_THREAD_COUNT);
     trialRates.forEach(rate -> checkRange("trial rate", rate, 1, MAX_MESSAGES_PER_SECOND));
+    if (workload != WorkloadKind.TENANTS && !tenantsOptions.equals(TenantsOptions.DEFAULT)) {
+      throw new IllegalArgumentException(
+          "--tenants, --language and --rules need --workload tenants");
+    }
+    Integer tenantCount = tenantsOptions.tenantCount();
+    if (tenantCount != null) {
+      checkRange("tenant count", tenantCount, clientCount, keyCount);
+    }
     if ((isSearch || !trialRates.isEmpty()) && (fault != null || workload == WorkloadKind.BURST)) {
       throw new IllegalArgumentException(
           "rate max and trial rates cannot be combined with a fault or the burst workload");
@@ -58,6 +70,12 @@ public record BenchmarkOptions(
     if (fault != null && workload == WorkloadKind.BURST) {
       throw new IllegalArgumentException("the burst workload cannot be combined with a fault");
     }
+  }
+
+  Workload createWorkload() {
+    return workload == WorkloadKind.TENANTS
+        ? new TenantsWorkload(seed, keyCount, clientCount, tenantsOptions)
+        : workload.createWorkload(seed, keyCount, clientCount);
   }
 
   static Duration getDefaultWarmUp(Duration duration) {

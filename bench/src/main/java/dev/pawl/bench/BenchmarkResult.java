@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** The figures of a run. {@code docs/benchmarks.md} defines each, under its snake-case name. */
 public record BenchmarkResult(
     String workload,
+    @Nullable String language,
+    @Nullable String rules,
     long seed,
     int nodeCount,
     int keyCount,
@@ -65,6 +67,8 @@ public record BenchmarkResult(
     boolean hasFaultyNode = options.faultyNodeId() != null;
     return new BenchmarkResult(
         options.workload().toString(),
+        Objects.toString(options.tenantsOptions().language(), null),
+        Objects.toString(options.tenantsOptions().ruleSet(), null),
         options.seed(),
         usage.nodeCount(),
         options.keyCount(),

@@ -1,23 +1,32 @@
 package dev.pawl.bench;
 
 import dev.pawl.bench.workload.GuestMath;
-import dev.pawl.bench.workload.InstanceModel;
 import dev.pawl.bench.workload.Keys;
+import dev.pawl.bench.workload.Oracle;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.wire.Bytes;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /**
- * Compares every instance's final state and outputs with the workload's model.
+ * Compares every instance's final state and outputs with the workload's oracle.
  *
- * <p>Outputs are kept as one order-sensitive digest per instance, so a missing, repeated, reordered
- * or altered output shows. One thread adds outputs; afterwards, any threads check instances.
+ * <p>It keeps a 64-bit digest of each instance's state, and an order-sensitive one of its outputs,
+ * so a missing, repeated, reordered or altered output shows. One thread adds outputs; afterwards,
+ * any threads add instances.
  */
 public final class Checker {
   private static final short NOT_OWNED = -1;
+
+  // A thread replays a chunk of consecutive keys, which mostly share their modules.
+  private static final int MIN_CHUNK_SIZE = 64;
+  private static final int MAX_CHUNK_SIZE = 2048;
 
   private final Workload workload;
   private final List<SendHistory> histories;
@@ -29,7 +38,8 @@ public final class Checker {
 
   // Indexed by getSlot.
   private final long[] outputDigests;
-  private final boolean[] isChecked;
+  private final long[] stateDigests;
+  private final boolean[] isListed;
 
   private final LongAdder instanceCount = new LongAdder();
   private final LongAdder stateBytes = new LongAdder();
@@ -52,7 +62,8 @@ public final class Checker {
       }
     }
     outputDigests = new long[Math.multiplyExact(workload.getKeyCount(), moduleNames.size())];
-    isChecked = new boolean[outputDigests.length];
+    stateDigests = new long[outputDigests.length];
+    isListed = new boolean[outputDigests.length];
   }
 
   void addOutput(Output output) {
@@ -65,43 +76,51 @@ public final class Checker {
     outputCount++;
   }
 
-  /** Checks an instance that the cluster lists for {@code tenant}. */
-  public void checkInstance(int tenant, int moduleIndex, String keyName, byte[] state) {
+  /** Adds an instance that the cluster lists for {@code stream}. */
+  public void addInstance(int stream, int moduleIndex, String keyName, byte[] state) {
     int key = Keys.parseName(keyName);
     int slot = getSlot(key, moduleIndex);
-    if (workload.getTenant(key) != tenant || historyNumbers[key] == NOT_OWNED || isChecked[slot]) {
-      addMismatch(key, moduleIndex, "is listed twice, or for another tenant");
+    if (workload.getStream(key) != stream || !isExpected(key, moduleIndex) || isListed[slot]) {
+      addMismatch(key, moduleIndex, "is listed twice, or for another stream");
       return;
     }
-    isChecked[slot] = true;
+    isListed[slot] = true;
+    stateDigests[slot] = foldBytes(0, state, state.length);
     instanceCount.increment();
     stateBytes.add(state.length);
-    var replay = new ModelReplay(key, moduleIndex);
-    histories.get(historyNumbers[key]).forEachApplied(historyIndexes[key], replay::apply);
-    if (!Arrays.equals(state, replay.model.getState())) {
-      addMismatch(key, moduleIndex, "has a state that differs from the model's");
-    }
-    if (outputDigests[slot] != replay.outputDigest) {
-      addMismatch(key, moduleIndex, "has outputs that differ from the model's");
-    }
   }
 
-  /** Reports the instances that were never checked as missing, and returns the result. */
-  public synchronized Verification finish() {
-    for (SendHistory history : histories) {
-      for (int index = 0; index < history.getKeyCount(); index++) {
-        for (int moduleIndex = 0; moduleIndex < moduleNames.size(); moduleIndex++) {
-          if (!isChecked[getSlot(history.getKey(index), moduleIndex)]) {
-            addMismatch(history.getKey(index), moduleIndex, "is missing");
+  /** Compares every instance with the oracle, on all processors. */
+  public Verification finish() {
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    int keyCount = workload.getKeyCount();
+    int chunkSize = Math.clamp(keyCount / threadCount / 8, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE);
+    var nextKey = new AtomicInteger();
+    Concurrently.forEachBlocking(
+        IntStream.range(0, threadCount).boxed().toList(),
+        threadCount,
+        _ -> {
+          try (Oracle oracle = workload.createOracle()) {
+            var replay = new Replay(oracle);
+            for (int key; (key = nextKey.getAndAdd(chunkSize)) < keyCount; ) {
+              replay.checkKeys(key, Math.min(keyCount, key + chunkSize));
+            }
           }
-        }
-      }
-    }
+        });
+    return createVerification();
+  }
+
+  private boolean isExpected(int key, int moduleIndex) {
+    return historyNumbers[key] != NOT_OWNED
+        && moduleIndex < workload.getModuleCount(workload.getStream(key));
+  }
+
+  private synchronized Verification createVerification() {
     long unknownCount = histories.stream().mapToLong(SendHistory::getUnknownCount).sum();
     if (unknownCount > 0) {
       mismatchCount++;
       mismatches.addFirst(
-          unknownCount + " sends have an unknown outcome, so the model may be wrong");
+          unknownCount + " sends have an unknown outcome, so the oracle may be wrong");
     }
     return new Verification(
         instanceCount.sum(), stateBytes.sum(), outputCount, mismatchCount, List.copyOf(mismatches));
@@ -119,32 +138,61 @@ public final class Checker {
     return key * moduleNames.size() + moduleIndex;
   }
 
-  /** Folds in an output without its send time, which the model does not know. */
-  private static long foldOutput(long digest, byte[] output) {
-    long folded = GuestMath.foldWord(digest, output.length);
-    for (int index = 0; index < output.length - Long.BYTES; index++) {
-      folded = GuestMath.foldWord(folded, output[index]);
+  /** Folds in an output without its send time, which the oracle does not know. */
+  private long foldOutput(long digest, byte[] output) {
+    return foldBytes(digest, output, output.length - workload.getSendTimeSize());
+  }
+
+  private static long foldBytes(long digest, byte[] bytes, int size) {
+    long folded = GuestMath.foldWord(digest, size);
+    int index = 0;
+    for (; index + Long.BYTES <= size; index += Long.BYTES) {
+      folded = GuestMath.foldWord(folded, Bytes.getLong(bytes, index));
+    }
+    for (; index < size; index++) {
+      folded = GuestMath.foldWord(folded, bytes[index]);
     }
     return folded;
   }
 
-  /** Regenerates one key's payloads and applies them to a model. */
-  private final class ModelReplay {
-    final int key;
-    final InstanceModel model;
-    final byte[] payload = new byte[workload.getPayloadSize()];
-    long outputDigest;
+  /** Regenerates payloads and applies them to an oracle, for one thread. */
+  private final class Replay {
+    private final Oracle oracle;
+    private final byte[] payload = new byte[workload.getMaxPayloadSize()];
+    private long outputDigest;
 
-    ModelReplay(int key, int moduleIndex) {
-      this.key = key;
-      model = workload.createModel(key, moduleIndex);
+    Replay(Oracle oracle) {
+      this.oracle = oracle;
     }
 
-    void apply(int ordinal) {
-      workload.writePayload(key, ordinal, Timeline.UNTIMED, payload);
-      byte[] output = model.apply(payload);
-      if (output != null) {
-        outputDigest = foldOutput(outputDigest, output);
+    /** Takes one module at a time, because an oracle may have to load each. */
+    void checkKeys(int startKey, int endKey) throws IOException, InterruptedException {
+      for (int moduleIndex = 0; moduleIndex < moduleNames.size(); moduleIndex++) {
+        for (int key = startKey; key < endKey; key++) {
+          if (isListed[getSlot(key, moduleIndex)]) {
+            checkInstance(key, moduleIndex);
+          } else if (isExpected(key, moduleIndex)) {
+            addMismatch(key, moduleIndex, "is missing");
+          }
+        }
+      }
+    }
+
+    private void checkInstance(int key, int moduleIndex) throws IOException, InterruptedException {
+      outputDigest = 0;
+      oracle.startInstance(
+          key, moduleIndex, output -> outputDigest = foldOutput(outputDigest, output));
+      var ordinals = histories.get(historyNumbers[key]).listApplied(historyIndexes[key]).iterator();
+      while (ordinals.hasNext()) {
+        int size = workload.writePayload(key, ordinals.nextInt(), Timeline.UNTIMED, payload);
+        oracle.apply(payload, size);
+      }
+      byte[] state = oracle.finishInstance();
+      if (stateDigests[getSlot(key, moduleIndex)] != foldBytes(0, state, state.length)) {
+        addMismatch(key, moduleIndex, "has a state that differs from the oracle's");
+      }
+      if (outputDigests[getSlot(key, moduleIndex)] != outputDigest) {
+        addMismatch(key, moduleIndex, "has outputs that differ from the oracle's");
       }
     }
   }

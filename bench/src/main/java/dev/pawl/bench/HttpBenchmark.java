@@ -59,8 +59,9 @@ final class HttpBenchmark implements AutoCloseable {
       Duration duration) {
     Options {
       BenchmarkOptions.checkRange("rate", messagesPerSecond, UNLIMITED_RATE, Integer.MAX_VALUE);
-      if (workload == WorkloadKind.BURST) {
-        throw new IllegalArgumentException("the burst workload is not available over HTTP");
+      if (workload == WorkloadKind.BURST || workload == WorkloadKind.TENANTS) {
+        throw new IllegalArgumentException(
+            "the " + workload + " workload is not available over HTTP");
       } else if (usesTenantTokens && batchSize != 1) {
         throw new IllegalArgumentException("--tenant-tokens needs --batch-size 1");
       } else if (workload != WorkloadKind.ZIPF && (usesIdempotencyKeys || emitsAlways)) {
@@ -158,7 +159,8 @@ final class HttpBenchmark implements AutoCloseable {
               Thread::startVirtualThread);
       long readStartNanos = Timeline.getNowNanos();
       if (scopes.isEmpty()) {
-        new OutputCollector(client, tenants, checker).collect(outputRecorder, sending::isDone);
+        new OutputCollector(client, workload, tenants, checker)
+            .collect(outputRecorder, sending::isDone);
       } else if (!hasOneStream) {
         outputs.followStreams(outputRecorder, sending::isDone);
       }

@@ -163,7 +163,7 @@ final class HttpSender {
   }
 
   private byte[] encodeBatch(List<Report> messages) throws IOException {
-    byte[] payload = new byte[workload.getPayloadSize()];
+    byte[] payload = new byte[workload.getMaxPayloadSize()];
     body.reset();
     try (JsonGenerator json = ResultFormat.JSON.createGenerator(body)) {
       json.writeStartArray();

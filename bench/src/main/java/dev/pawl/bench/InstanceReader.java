@@ -1,5 +1,6 @@
 package dev.pawl.bench;
 
+import dev.pawl.bench.workload.Keys;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest.Instance;
@@ -24,16 +25,18 @@ record InstanceReader(PawlClient client, Workload workload, Tenants tenants, Che
 
   private void checkRange(KeyPlacement.Range range, @Nullable Depots depots) {
     List<String> moduleNames = workload.getModuleNames();
-    int streamId = tenants.getStreamId(range.tenant());
-    for (int moduleIndex = 0; moduleIndex < moduleNames.size(); moduleIndex++) {
+    int streamId = tenants.getStreamId(range.stream());
+    for (int moduleIndex = 0;
+        moduleIndex < workload.getModuleCount(range.stream());
+        moduleIndex++) {
       byte[] pageToken = Bytes.EMPTY;
       do {
         var request = new ListInstances(streamId, moduleNames.get(moduleIndex), pageToken);
         InstancePage page = PawlClient.await(client.call(range.partition(), request));
         for (Instance instance : page.instances()) {
-          checker.checkInstance(range.tenant(), moduleIndex, instance.key(), instance.state());
+          checker.addInstance(range.stream(), moduleIndex, instance.key(), instance.state());
           if (depots != null) {
-            depots.addVehicle(range.tenant(), instance);
+            depots.addVehicle(workload.getTenant(Keys.parseName(instance.key())), instance);
           }
         }
         pageToken = page.nextPageToken();

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 
 /** The keys of one client's deployed tenants, and their partitions. */
 final class KeyPlacement {
-  /** The keys of one tenant in one partition. */
-  record Range(int tenant, int partition) {}
+  /** The keys of one stream in one partition. */
+  record Range(int stream, int partition) {}
 
   private final Workload workload;
   private final int[] keys;
@@ -24,14 +24,14 @@ final class KeyPlacement {
     this.workload = workload;
     keys =
         IntStream.range(0, workload.getKeyCount())
-            .filter(key -> tenants.isOwned(workload.getTenant(key)))
+            .filter(key -> tenants.isOwned(workload.getStream(key)))
             .toArray();
     byte[] name = new byte[Keys.NAME_SIZE];
     partitions = new int[keys.length];
     for (int index = 0; index < keys.length; index++) {
       Keys.writeName(keys[index], name);
       partitions[index] =
-          partitioner.getPartition(tenants.getStreamId(workload.getTenant(keys[index])), name);
+          partitioner.getPartition(tenants.getStreamId(workload.getStream(keys[index])), name);
     }
   }
 
@@ -72,7 +72,7 @@ final class KeyPlacement {
   /** Returns the ranges that have at least one key. */
   List<Range> listRanges() {
     return IntStream.range(0, keys.length)
-        .mapToObj(index -> new Range(workload.getTenant(keys[index]), partitions[index]))
+        .mapToObj(index -> new Range(workload.getStream(keys[index]), partitions[index]))
         .distinct()
         .toList();
   }

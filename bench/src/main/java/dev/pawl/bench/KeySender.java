@@ -21,7 +21,7 @@ final class KeySender implements AutoCloseable {
   private final int[] chunkIndexes = new int[CHUNK_SIZE];
   private final int[] chunkOrdinals = new int[CHUNK_SIZE];
   private final int[] chunkKeys = new int[CHUNK_SIZE];
-  private final int[] chunkTenants = new int[CHUNK_SIZE];
+  private final int[] chunkStreams = new int[CHUNK_SIZE];
   private final long[] chunkSendTimesNanos = new long[CHUNK_SIZE];
 
   private final Workload workload;
@@ -30,8 +30,9 @@ final class KeySender implements AutoCloseable {
   private final PendingSends pendingSends = new PendingSends();
   private final CompletionHandler completions;
   private final SendBuffer buffer;
-  private final int[] tenantByIndex;
-  private final EphemeralSource[] sourceByTenant;
+  private final int[] tenantByStream;
+  private final int[] streamByIndex;
+  private final EphemeralSource[] sourceByStream;
   private final byte[] keyName = new byte[Keys.NAME_SIZE];
   private final byte[] payload;
   private final Message message;
@@ -48,17 +49,19 @@ final class KeySender implements AutoCloseable {
     this.workload = workload;
     this.history = history;
     producer = client.createProducer();
-    payload = new byte[workload.getPayloadSize()];
+    payload = new byte[workload.getMaxPayloadSize()];
     message = Message.of(keyName, payload);
-    tenantByIndex = new int[history.getKeyCount()];
-    sourceByTenant = new EphemeralSource[workload.getTenantCount()];
+    tenantByStream = new int[workload.getStreamCount()];
+    streamByIndex = new int[history.getKeyCount()];
+    sourceByStream = new EphemeralSource[workload.getStreamCount()];
     var unaffectedIndexes = new BitSet();
-    for (int index = 0; index < tenantByIndex.length; index++) {
-      int tenant = workload.getTenant(history.getKey(index));
-      tenantByIndex[index] = tenant;
+    for (int index = 0; index < streamByIndex.length; index++) {
+      int stream = workload.getStream(history.getKey(index));
+      streamByIndex[index] = stream;
       unaffectedIndexes.set(index, unaffectedKeys.get(history.getKey(index)));
-      if (sourceByTenant[tenant] == null) {
-        sourceByTenant[tenant] = producer.createSource(tenants.getStreamId(tenant));
+      if (sourceByStream[stream] == null) {
+        sourceByStream[stream] = producer.createSource(tenants.getStreamId(stream));
+        tenantByStream[stream] = workload.getTenant(history.getKey(index));
       }
     }
     completions = new CompletionHandler(pendingSends, history, unaffectedIndexes);
@@ -85,7 +88,7 @@ final class KeySender implements AutoCloseable {
     for (int offset = 0; offset < chunkCount; offset++) {
       int index = chunkIndexes[offset];
       chunkKeys[offset] = history.getKey(index);
-      chunkTenants[offset] = tenantByIndex[index];
+      chunkStreams[offset] = streamByIndex[index];
     }
     for (int offset = 0; offset < chunkCount; offset++) {
       encodeMessage(offset);
@@ -118,14 +121,16 @@ final class KeySender implements AutoCloseable {
   private void encodeMessage(int offset) {
     int key = chunkKeys[offset];
     Keys.writeName(key, keyName);
-    workload.writePayload(key, chunkOrdinals[offset], chunkSendTimesNanos[offset], payload);
+    int size =
+        workload.writePayload(key, chunkOrdinals[offset], chunkSendTimesNanos[offset], payload);
+    message.setPayload(payload, 0, size);
     lastTag = pendingSends.allocateTag(lastTag);
     PendingSends.Slab slab = pendingSends.getSlab(lastTag);
     int slot = PendingSends.getSlot(lastTag);
     slab.keyIndexes[slot] = chunkIndexes[offset];
     slab.ordinals[slot] = chunkOrdinals[offset];
-    slab.tenants[slot] = chunkTenants[offset];
+    slab.tenants[slot] = tenantByStream[chunkStreams[offset]];
     slab.sendTimesNanos[slot] = chunkSendTimesNanos[offset];
-    buffer.add(sourceByTenant[chunkTenants[offset]], message, lastTag);
+    buffer.add(sourceByStream[chunkStreams[offset]], message, lastTag);
   }
 }

@@ -1,6 +1,6 @@
 package dev.pawl.bench;
 
-import dev.pawl.bench.workload.GuestMath;
+import dev.pawl.bench.workload.Workload;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
@@ -20,17 +20,17 @@ final class OutputCollector {
   private static final long COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final PawlClient client;
+  private final Workload workload;
   private final Checker checker;
   private final Set<String> tenantNames;
-  private final String timedStream;
 
   /** Carries the cursor from one run to the next, so that no output is read twice. */
   private ConsumerOptions options;
 
-  OutputCollector(PawlClient client, Tenants tenants, Checker checker) {
+  OutputCollector(PawlClient client, Workload workload, Tenants tenants, Checker checker) {
+    this.workload = workload;
     this.client = client;
     this.checker = checker;
-    timedStream = tenants.getLastStream();
     tenantNames =
         tenants.getOwnedTenants().stream().map(tenants::getName).collect(Collectors.toSet());
     options =
@@ -66,11 +66,12 @@ final class OutputCollector {
     long nowNanos = Timeline.getNowNanos();
     for (Output output : outputs) {
       boolean isOwned = tenantNames.contains(output.tenant());
-      if (isOwned && output.stream().equals(Tenants.STREAM)) {
+      boolean isFromDepot = output.stream().equals(Depots.STREAM);
+      if (isOwned && !isFromDepot) {
         checker.addOutput(output);
       }
-      if (isOwned && output.stream().equals(timedStream)) {
-        recorder.recordOutput(GuestMath.getSendTime(output.payload()), nowNanos);
+      if (isOwned && isFromDepot == workload.hasDepots()) {
+        recorder.recordOutput(workload.getSendTime(output.payload()), nowNanos);
       }
     }
   }

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats results for programs and for people. */
@@ -24,7 +26,9 @@ public final class ResultFormat {
         rows,
         "workload",
         "%s, %,d keys, %,d tenants, %d nodes, seed %d",
-        result.workload(),
+        Stream.of(result.workload(), result.language(), result.rules())
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining(", ")),
         result.keyCount(),
         result.tenantCount(),
         result.nodeCount(),

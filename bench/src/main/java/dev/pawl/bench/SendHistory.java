@@ -1,6 +1,7 @@
 package dev.pawl.bench;
 
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -71,16 +72,16 @@ public final class SendHistory {
     return unknownCount;
   }
 
-  /** Visits the ordinals of the key's applied messages, in the order in which they were sent. */
-  void forEachApplied(int index, IntConsumer action) {
+  /** Returns the ordinals of the key's applied messages, in the order in which they were sent. */
+  IntStream listApplied(int index) {
     int start = backlogStarts[index];
     int end = backlogEnds[index];
-    for (int position = 0; position < ordinalCounts[index]; position++) {
-      int ordinal = position >= start && position < end ? start + end - 1 - position : position;
-      if (rejectedMessages.isEmpty() || !rejectedMessages.contains(combine(index, ordinal))) {
-        action.accept(ordinal);
-      }
-    }
+    return IntStream.range(0, ordinalCounts[index])
+        .map(
+            position -> position >= start && position < end ? start + end - 1 - position : position)
+        .filter(
+            ordinal ->
+                rejectedMessages.isEmpty() || !rejectedMessages.contains(combine(index, ordinal)));
   }
 
   private static long combine(int index, int ordinal) {

@@ -62,7 +62,7 @@ final class Session implements AutoCloseable {
             .map(SendHistory::new)
             .toList();
     checker = new Checker(workload, histories);
-    outputs = new OutputCollector(client, tenants, checker);
+    outputs = new OutputCollector(client, workload, tenants, checker);
   }
 
   /** Uses no more threads than the rate needs, because each makes its own socket writes. */

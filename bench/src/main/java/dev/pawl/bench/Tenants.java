@@ -35,10 +35,12 @@ final class Tenants {
     this.admin = admin;
     this.workload = workload;
     concurrency = Math.ceilDiv(CATALOG_CONCURRENCY, clientCount);
-    streamIds = new int[workload.getTenantCount()];
+    streamIds = new int[workload.getStreamCount()];
     ownedTenants =
         IntStream.iterate(
-                clientIndex, tenant -> tenant < streamIds.length, tenant -> tenant + clientCount)
+                clientIndex,
+                tenant -> tenant < workload.getTenantCount(),
+                tenant -> tenant + clientCount)
             .boxed()
             .toList();
   }
@@ -57,22 +59,24 @@ final class Tenants {
       Depots.deployModule(admin, name);
       deleteDefaultSubscription(admin.describeStream(name, Depots.STREAM).id());
     }
-    List<String> moduleNames = workload.getModuleNames();
-    for (int index = 0; index < moduleNames.size(); index++) {
-      byte[] wasm = workload.createModule(tenant, index);
-      admin.deployModule(name, STREAM, moduleNames.get(index), wasm, /* resetState= */ false);
+    List<Integer> streams = workload.listStreams(tenant);
+    for (int stream : streams) {
+      deployStream(name, streams.size() == 1 ? STREAM : STREAM + "-" + stream, stream);
     }
-    streamIds[tenant] = admin.describeStream(name, STREAM).id();
-    deleteDefaultSubscription(streamIds[tenant]);
+  }
+
+  private void deployStream(String tenantName, String streamName, int stream) {
+    for (int index = 0; index < workload.getModuleCount(stream); index++) {
+      String moduleName = workload.getModuleNames().get(index);
+      byte[] binary = workload.createModule(stream, index);
+      admin.deployModule(tenantName, streamName, moduleName, binary, /* resetState= */ false);
+    }
+    streamIds[stream] = admin.describeStream(tenantName, streamName).id();
+    deleteDefaultSubscription(streamIds[stream]);
   }
 
   private void deleteDefaultSubscription(int streamId) {
     admin.deleteSubscription(streamId, Subscription.DEFAULT_NAME, /* discardsUnread= */ true);
-  }
-
-  /** Returns the stream of the workload's last stage. */
-  String getLastStream() {
-    return workload.hasDepots() ? Depots.STREAM : STREAM;
   }
 
   /** Creates a tenant that {@link #removeAll} removes, and returns its full name. */
@@ -100,9 +104,9 @@ final class Tenants {
     return ownedTenants;
   }
 
-  /** Returns whether {@link #deploy} has created {@code tenant}. Stream ids start at 1. */
-  boolean isOwned(int tenant) {
-    return streamIds[tenant] != 0;
+  /** Returns whether {@link #deploy} has created {@code stream}. Stream ids start at 1. */
+  boolean isOwned(int stream) {
+    return streamIds[stream] != 0;
   }
 
   String getName(int tenant) {
@@ -113,7 +117,7 @@ final class Tenants {
     return prefix;
   }
 
-  int getStreamId(int tenant) {
-    return streamIds[tenant];
+  int getStreamId(int stream) {
+    return streamIds[stream];
   }
 }

@@ -3,6 +3,8 @@ package dev.pawl.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.bench.tenants.Language;
+import dev.pawl.bench.tenants.Oracles;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.server.local.LocalCluster;
@@ -91,6 +93,19 @@ class BenchCommandTest {
   }
 
   @Test
+  void verifiesTenantsWorkloadInEveryLanguage() throws IOException, InterruptedException {
+    for (Language language : Language.values()) {
+      Oracles.require(language);
+    }
+    JsonNode result =
+        runVerified(
+            "--workload tenants --seed 1 --tenants 12 --keys 200 --rate 200 --duration 2s --nodes 1 --set core-count=2 --set memory-mib=1024");
+    assertThat(result.required("tenant_count").asInt()).isEqualTo(12);
+    assertThat(result.required("verified_instance_count").asInt()).isBetween(240, 280);
+    assertThat(result.required("output_p99_millis").asDouble()).isPositive();
+  }
+
+  @Test
   void verifiesStateThatIsTenTimesTheMemoryBudget() throws IOException {
     JsonNode result =
         runVerified(
@@ -129,6 +144,11 @@ class BenchCommandTest {
     "--duration 60, not a duration",
     "--keys 1, key count is 1",
     "--set log-mib=64 --data-dir cluster, only a temporary cluster",
+    "--tenants 5, need --workload tenants",
+    "--workload tenants --keys 10 --tenants 11, tenant count is 11",
+    "--workload tenants --language go --rules never-profiled, no rule in go is never-profiled",
+    "http --workload tenants, not available over HTTP",
+    "--launcher bin/pawl --fault kill, cannot be combined",
     "--nodes 0, node count 0",
     "http --nodes 0, node count 0",
     "--rate max --fault kill, cannot be combined",

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.bench.workload.InstanceModel;
 import dev.pawl.bench.workload.Keys;
-import dev.pawl.bench.workload.Workload;
+import dev.pawl.bench.workload.ModeledWorkload;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.protocol.Output;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ class CheckerTest {
   private static final int KEY = 1;
   private static final int MESSAGE_COUNT = 500;
 
-  private final Workload workload = WorkloadKind.FLEET.createWorkload(7, 10, 1);
+  private final ModeledWorkload workload = WorkloadKind.FLEET.createWorkload(7, 10, 1);
   private final SendHistory history = new SendHistory(new int[] {KEY});
   private final Checker checker = new Checker(workload, List.of(history));
   private final List<Integer> appliedOrdinals = new ArrayList<>();
@@ -36,7 +36,7 @@ class CheckerTest {
   private List<String> findMismatches(Consumer<List<byte[]>> editOutputs) {
     InstanceModel instance = workload.createModel(KEY, 0);
     List<byte[]> outputs = new ArrayList<>();
-    byte[] payload = new byte[workload.getPayloadSize()];
+    byte[] payload = new byte[workload.getMaxPayloadSize()];
     for (int ordinal : appliedOrdinals) {
       workload.writePayload(KEY, ordinal, 99, payload);
       outputs.add(instance.apply(payload));
@@ -46,7 +46,7 @@ class CheckerTest {
     String key = Keys.formatName(KEY);
     outputs.forEach(
         bytes -> checker.addOutput(new Output(1, 1, "t", "s", "detector", key, 1, 0, bytes)));
-    checker.checkInstance(0, 0, key, instance.getState());
+    checker.addInstance(0, 0, key, instance.getState());
     return checker.finish().mismatches();
   }
 
@@ -57,7 +57,7 @@ class CheckerTest {
   private void assertOutputMismatch(Consumer<List<byte[]>> editOutputs) {
     assertThat(findMismatches(editOutputs))
         .containsExactly(
-            "instance v000000001 of module detector has outputs that differ from the model's");
+            "instance v000000001 of module detector has outputs that differ from the oracle's");
   }
 
   @Test

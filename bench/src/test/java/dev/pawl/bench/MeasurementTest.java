@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.pawl.bench.Session.Measurements;
+import dev.pawl.bench.tenants.TenantsOptions;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
@@ -123,6 +124,7 @@ class MeasurementTest {
         BenchmarkResult.of(
             new BenchmarkOptions(
                 WorkloadKind.FLEET,
+                TenantsOptions.DEFAULT,
                 1,
                 100,
                 100,

@@ -218,8 +218,7 @@ class ConnectorBenchmark {
                 "t" + tenant,
                 "events",
                 workload.getModuleNames().get(module),
-                instance ->
-                    checker.checkInstance(tenant, module, instance.key(), instance.state())));
+                instance -> checker.addInstance(tenant, module, instance.key(), instance.state())));
     Verification verification = checker.finish();
     assertThat(verification.mismatches()).as("seed " + SEED).isEmpty();
     results.add(
@@ -247,7 +246,7 @@ class ConnectorBenchmark {
             while (rate > 0 && System.currentTimeMillis() < dueMillis) {
               LockSupport.parkUntil(dueMillis);
             }
-            byte[] payload = new byte[workload.getPayloadSize()];
+            byte[] payload = new byte[workload.getMaxPayloadSize()];
             workload.writePayload(key, history.takeOrdinal(key), dueMillis, payload);
             String route = "t" + workload.getTenant(key) + "/events/" + Keys.formatName(key);
             var _ = producer.send(new ProducerRecord<>("inputs", route.getBytes(UTF_8), payload));

@@ -27,7 +27,7 @@ final class InputPartition {
     this.keys = keys;
     history = new SendHistory(keys);
     selector = workload.createKeySelector(keys);
-    payload = new byte[workload.getPayloadSize()];
+    payload = new byte[workload.getMaxPayloadSize()];
   }
 
   /** Divides the keys with the hash function of Kafka's default partitioner. */

@@ -201,7 +201,7 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
         .map(index -> index * entrySize)
         .forEach(
             offset ->
-                checker.checkInstance(
+                checker.addInstance(
                     0,
                     0,
                     new String(entries, offset, Keys.NAME_SIZE, US_ASCII),

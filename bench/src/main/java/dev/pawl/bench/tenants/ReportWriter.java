@@ -147,6 +147,7 @@ public final class ReportWriter {
 
     writeText("},\"engine\":{\"running\":").writeText(isRunning ? "true" : "false");
     writeNumber(",\"rpm\":", isRunning ? 650 + speedTenths * 3 / 2 + draw(200) : 0, 0);
+    writeNumber(",\"gear\":", speedTenths / 100, 0);
     int fuelTenths = 950 - (int) (progress * 11 / 10 % 750) + draw(8);
     writeNumber(",\"fuel_pct\":", fuelTenths - drawIncident(16, 70), 1);
     writeNumber(",\"coolant_c\":", (isRunning ? 840 : 700) + draw(110), 1);

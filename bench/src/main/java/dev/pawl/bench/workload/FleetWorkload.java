@@ -49,12 +49,12 @@ final class FleetWorkload extends VehicleWorkload {
   }
 
   @Override
-  public int getPayloadSize() {
+  public int getMaxPayloadSize() {
     return FleetPayload.SIZE;
   }
 
   @Override
-  public void writePayload(int key, int ordinal, long sendTime, byte[] payload) {
+  public int writePayload(int key, int ordinal, long sendTime, byte[] payload) {
     long vehicleSeed = getVehicleSeed(key);
     TelemetryReport.write(vehicleSeed, ordinal, findIncident(key, vehicleSeed, ordinal), payload);
     FleetPayload.seal(
@@ -63,6 +63,7 @@ final class FleetWorkload extends VehicleWorkload {
         getStateSize(vehicleSeed),
         rewritesState,
         getRandom(vehicleSeed, ordinal));
+    return getMaxPayloadSize();
   }
 
   private @Nullable Detector findIncident(int key, long vehicleSeed, int ordinal) {

@@ -30,16 +30,17 @@ sealed class JsonWorkload extends VehicleWorkload permits ScriptWorkload {
   }
 
   @Override
-  public int getPayloadSize() {
+  public int getMaxPayloadSize() {
     return JsonReport.SIZE;
   }
 
   @Override
-  public void writePayload(int key, int ordinal, long sendTime, byte[] payload) {
+  public int writePayload(int key, int ordinal, long sendTime, byte[] payload) {
     long vehicleSeed = getVehicleSeed(key);
     boolean isIncident = ordinal > 0 && ((vehicleSeed >>> 1) + ordinal) % REPORTS_PER_INCIDENT == 0;
     JsonReport.create(vehicleSeed, ordinal, getGuest(getTenant(key)), isIncident, sendTime)
         .write(getRandom(vehicleSeed, ordinal), payload);
+    return getMaxPayloadSize();
   }
 
   @Override

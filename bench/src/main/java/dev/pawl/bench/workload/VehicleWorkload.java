@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  *
  * <p>Tenant N owns a range of keys whose size is proportional to 1 / (N + 1).
  */
-abstract class VehicleWorkload implements Workload {
+abstract class VehicleWorkload implements ModeledWorkload {
   static final int REPORTS_PER_INCIDENT = 100;
 
   private final long seed;

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
 /** Draws keys independently by weight, with Vose's alias method: one table lookup per draw. */
-final class WeightedKeySelector implements KeySelector {
+public final class WeightedKeySelector implements KeySelector {
   private static final double THRESHOLD_SCALE = 0x1p31;
 
   /** Draws are made in batches, so that their cache misses overlap. */
@@ -21,7 +21,7 @@ final class WeightedKeySelector implements KeySelector {
   private long drawCount;
 
   /** Creates a selector in which key index N receives {@code shares[N]} of all messages. */
-  WeightedKeySelector(double[] shares, long seed) {
+  public WeightedKeySelector(double[] shares, long seed) {
     this.seed = seed;
     this.trafficShare = Arrays.stream(shares).sum();
     this.columns = new long[shares.length];

@@ -1,9 +1,11 @@
 package dev.pawl.bench.workload;
 
+import java.io.IOException;
 import java.util.List;
 
 /**
- * A seeded workload. Keys and tenants are numbered from 0. Immutable, and shared by all threads.
+ * A seeded workload. Keys, tenants and streams are numbered from 0. Unless it overrides the methods
+ * on streams, tenant N has only stream N. Immutable, and shared by all threads.
  *
  * <p>A payload depends only on its key and its ordinal within that key, apart from the send time,
  * which affects no state. So a checker needs only each key's message count to regenerate its input.
@@ -16,11 +18,27 @@ public interface Workload {
 
   int getTenant(int key);
 
-  /** Returns the names of the modules on every tenant's stream. */
+  default int getStreamCount() {
+    return getTenantCount();
+  }
+
+  default int getStream(int key) {
+    return getTenant(key);
+  }
+
+  default List<Integer> listStreams(int tenant) {
+    return List.of(tenant);
+  }
+
+  /** Returns the names of the modules. Each stream has the first {@link #getModuleCount}. */
   List<String> getModuleNames();
 
-  /** Returns the WebAssembly binary of one of a tenant's modules. */
-  byte[] createModule(int tenant, int moduleIndex);
+  default int getModuleCount(int stream) {
+    return getModuleNames().size();
+  }
+
+  /** Returns the WebAssembly binary or script of one of a stream's modules. */
+  byte[] createModule(int stream, int moduleIndex);
 
   /** Returns whether each module forwards every message to a second stage; see {@code depot.c}. */
   default boolean hasDepots() {
@@ -30,11 +48,25 @@ public interface Workload {
   /** Creates the share of the traffic that goes to {@code keys}. */
   KeySelector createKeySelector(int[] keys);
 
-  int getPayloadSize();
+  int getMaxPayloadSize();
 
-  /** Fills {@code payload}. Each output of this message ends with {@code sendTime}. */
-  void writePayload(int key, int ordinal, long sendTime, byte[] payload);
+  /**
+   * Writes a payload to the start of {@code payload}, and returns its size. Each output of this
+   * message ends with {@code sendTime}.
+   */
+  int writePayload(int key, int ordinal, long sendTime, byte[] payload);
 
-  /** Creates the model of an instance that has received no message. */
-  InstanceModel createModel(int key, int moduleIndex);
+  /** Returns how many bytes at the end of each output have the send time. */
+  default int getSendTimeSize() {
+    return Long.BYTES;
+  }
+
+  default long getSendTime(byte[] output) {
+    return GuestMath.getSendTime(output);
+  }
+
+  /** Throws if {@link #createOracle} could not work here, so that a run fails before it starts. */
+  default void prepareOracle() throws IOException, InterruptedException {}
+
+  Oracle createOracle();
 }

@@ -12,13 +12,18 @@ public enum WorkloadKind {
   BURST,
   JSON,
   SCRIPT,
-  PIPELINE;
+  PIPELINE,
+  TENANTS;
 
   private static final int FLEET_TENANT_COUNT = 3_000;
   private static final int MIN_MEAN_KEYS_PER_TENANT = 20;
 
   public int getDefaultKeyCount() {
-    return this == ZIPF ? 1_000_000 : 2_000_000;
+    return switch (this) {
+      case ZIPF -> 1_000_000;
+      case TENANTS -> 1_500_000;
+      default -> 2_000_000;
+    };
   }
 
   /** Returns the default number of messages per second. */
@@ -26,6 +31,7 @@ public enum WorkloadKind {
     return switch (this) {
       case REWRITE -> 50_000;
       case SCRIPT -> 100_000;
+      case TENANTS -> 200_000;
       default -> 400_000;
     };
   }
@@ -35,14 +41,17 @@ public enum WorkloadKind {
     return Duration.ofSeconds(this == BURST ? 120 : 60);
   }
 
-  /** Creates the workload, with at least one tenant for each of {@code clientCount} clients. */
-  public Workload createWorkload(long seed, int keyCount, int clientCount) {
-    if (this == ZIPF) {
-      return new ZipfWorkload(seed, keyCount, clientCount);
-    }
-    int tenantCount =
-        Math.clamp(keyCount / MIN_MEAN_KEYS_PER_TENANT, clientCount, FLEET_TENANT_COUNT);
+  /** Returns a count that gives each of {@code clientCount} clients a tenant. */
+  public static int getDefaultTenantCount(int keyCount, int clientCount) {
+    return Math.clamp(keyCount / MIN_MEAN_KEYS_PER_TENANT, clientCount, FLEET_TENANT_COUNT);
+  }
+
+  /** Creates any workload but {@link #TENANTS}, which has options of its own. */
+  public ModeledWorkload createWorkload(long seed, int keyCount, int clientCount) {
+    int tenantCount = getDefaultTenantCount(keyCount, clientCount);
     return switch (this) {
+      case TENANTS -> throw new IllegalArgumentException("the tenants workload has no Java model");
+      case ZIPF -> new ZipfWorkload(seed, keyCount, clientCount);
       case JSON -> new JsonWorkload(seed, keyCount, tenantCount);
       case SCRIPT -> new ScriptWorkload(seed, keyCount, tenantCount);
       default -> new FleetWorkload(this, seed, keyCount, tenantCount);

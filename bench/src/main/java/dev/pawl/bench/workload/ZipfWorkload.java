@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code zipf} workload: key N has weight 1 / (N + 1)^0.99 and runs {@link ZipfHandler}. */
-public final class ZipfWorkload implements Workload {
+public final class ZipfWorkload implements ModeledWorkload {
   private static final double EXPONENT = 0.99;
 
   private final long seed;
@@ -68,12 +68,12 @@ public final class ZipfWorkload implements Workload {
   }
 
   @Override
-  public int getPayloadSize() {
+  public int getMaxPayloadSize() {
     return ZipfHandler.PAYLOAD_SIZE;
   }
 
   @Override
-  public void writePayload(int key, int ordinal, long sendTime, byte[] payload) {
+  public int writePayload(int key, int ordinal, long sendTime, byte[] payload) {
     long messageSeed = getRandom(getRandom(seed, key), ordinal);
     for (int index = 0; index < ZipfHandler.WORD_COUNT; index++) {
       putLong(
@@ -81,6 +81,7 @@ public final class ZipfWorkload implements Workload {
     }
     GuestMath.putInt(payload, ZipfHandler.SELECTOR_OFFSET, emitsAlways ? 0 : (int) messageSeed);
     putLong(payload, 0, sendTime ^ ZipfHandler.getSendTimeMask(payload));
+    return getMaxPayloadSize();
   }
 
   @Override

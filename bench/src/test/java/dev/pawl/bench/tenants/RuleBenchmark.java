@@ -58,7 +58,7 @@ public final class RuleBenchmark implements Callable<Integer> {
 
     Vehicle(Rule rule, GuestModule module, long seed) {
       this.rule = rule;
-      this.instance = new RuleInstance(module);
+      this.instance = new RuleInstance(module, "v000000001");
       this.seed = seed;
     }
 
@@ -84,7 +84,7 @@ public final class RuleBenchmark implements Callable<Integer> {
       roundCounts[round]++;
       fuel += callbackFuel;
       stateBytes += instance.getStateSize();
-      outputCount += instance.getOutputCount();
+      outputCount += instance.getOutputs().size();
     }
 
     void print(Object name) {

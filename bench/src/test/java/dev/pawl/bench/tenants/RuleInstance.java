@@ -7,27 +7,30 @@ import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestHost;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.Trap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** One instance of a rule in the sandbox, with a host that only copies bytes. */
 final class RuleInstance implements GuestHost {
   private static final long FUEL_LIMIT = 100_000_000;
-  private static final byte[] KEY = "v000000001".getBytes(US_ASCII);
 
   private final GuestModule module;
+  private final byte[] key;
+  private final List<byte[]> outputs = new ArrayList<>();
   private byte[] input = new byte[0];
   private byte[] state = new byte[0];
   private int stateSize;
-  private int outputCount;
 
-  RuleInstance(GuestModule module) {
+  RuleInstance(GuestModule module, String key) {
+    this.key = key.getBytes(US_ASCII);
     this.module = module;
   }
 
   /** Runs {@code on_message}, throws its trap, and returns its fuel. */
   long runCallback(GuestExecutor executor, byte[] payload) {
     input = payload;
-    outputCount = 0;
+    outputs.clear();
     Trap trap = executor.run(module, Callback.MESSAGE, 0, FUEL_LIMIT, this);
     if (trap != null) {
       throw trap;
@@ -35,9 +38,13 @@ final class RuleInstance implements GuestHost {
     return executor.getFuelUsed();
   }
 
-  /** Returns the number of outputs of the last callback. */
-  int getOutputCount() {
-    return outputCount;
+  /** Returns the outputs of the last callback. */
+  List<byte[]> getOutputs() {
+    return outputs;
+  }
+
+  byte[] copyState() {
+    return Arrays.copyOf(state, stateSize);
   }
 
   @Override
@@ -52,8 +59,8 @@ final class RuleInstance implements GuestHost {
 
   @Override
   public int readKey(byte[] memory, int destination, int capacity) {
-    int length = Math.min(capacity, KEY.length);
-    System.arraycopy(KEY, 0, memory, destination, length);
+    int length = Math.min(capacity, key.length);
+    System.arraycopy(key, 0, memory, destination, length);
     return length;
   }
 
@@ -83,7 +90,7 @@ final class RuleInstance implements GuestHost {
 
   @Override
   public void emit(byte[] memory, int source, int length) {
-    outputCount++;
+    outputs.add(Arrays.copyOfRange(memory, source, source + length));
   }
 
   @Override

@@ -34,7 +34,7 @@ public final class SandboxBenchmark implements GuestHost {
     workload = kind.createWorkload(1, KEY_COUNT, 1);
     callbacksPerRound = workload instanceof JsonWorkload ? 8_000 : 200_000;
     states = new byte[tenantCount][0];
-    payloads = new byte[callbacksPerRound * workload.getPayloadSize()];
+    payloads = new byte[callbacksPerRound * workload.getMaxPayloadSize()];
   }
 
   public static void main(String[] arguments) throws InvalidModuleException {
@@ -58,7 +58,7 @@ public final class SandboxBenchmark implements GuestHost {
     GuestExecutor executor = runtime.createExecutor();
     SplittableRandom random = new SplittableRandom(1);
     int[] ordinals = new int[modules.length];
-    byte[] payload = new byte[workload.getPayloadSize()];
+    byte[] payload = new byte[workload.getMaxPayloadSize()];
     long[] callbackNanos = new long[ROUND_COUNT];
     long fuel = 0;
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -86,7 +86,7 @@ public final class SandboxBenchmark implements GuestHost {
     long fuel = 0;
     for (int i = 0; i < tenants.length; i++) {
       tenant = tenants[i];
-      payloadOffset = i * workload.getPayloadSize();
+      payloadOffset = i * workload.getMaxPayloadSize();
       Trap trap =
           executor.run(
               modules[tenant], Callback.MESSAGE, 0, GuestExecutor.DEFAULT_FUEL_LIMIT, this);
@@ -100,7 +100,7 @@ public final class SandboxBenchmark implements GuestHost {
 
   @Override
   public int getInputSize() {
-    return workload.getPayloadSize();
+    return workload.getMaxPayloadSize();
   }
 
   @Override

@@ -22,30 +22,31 @@ import org.junit.jupiter.params.provider.EnumSource;
 class WorkloadTest {
   private static final int KEY_COUNT = 60_000;
 
-  private static Workload createWorkload(WorkloadKind kind) {
+  private static ModeledWorkload createWorkload(WorkloadKind kind) {
     return kind.createWorkload(42, KEY_COUNT, 1);
   }
 
-  private static int findFirstKey(Workload workload, int tenant) {
+  private static int findFirstKey(ModeledWorkload workload, int tenant) {
     return IntStream.range(0, KEY_COUNT)
         .filter(key -> workload.getTenant(key) == tenant)
         .findFirst()
         .orElseThrow();
   }
 
-  private static byte[] createPayload(Workload workload, int key, int ordinal) {
-    byte[] payload = new byte[workload.getPayloadSize()];
+  private static byte[] createPayload(ModeledWorkload workload, int key, int ordinal) {
+    byte[] payload = new byte[workload.getMaxPayloadSize()];
     workload.writePayload(key, ordinal, 1_000L + ordinal, payload);
     return payload;
   }
 
-  private static InstanceModel createPreloadedModel(Workload workload, int key, int moduleIndex) {
+  private static InstanceModel createPreloadedModel(
+      ModeledWorkload workload, int key, int moduleIndex) {
     InstanceModel model = workload.createModel(key, moduleIndex);
     model.apply(createPayload(workload, key, 0));
     return model;
   }
 
-  private static long countChangedBytes(Workload workload, int key) {
+  private static long countChangedBytes(ModeledWorkload workload, int key) {
     InstanceModel model = createPreloadedModel(workload, key, 0);
     byte[] before = model.getState().clone();
     model.apply(createPayload(workload, key, 1));
@@ -53,7 +54,7 @@ class WorkloadTest {
     return IntStream.range(0, after.length).filter(index -> before[index] != after[index]).count();
   }
 
-  private static int[] countMessagesByKey(Workload workload, int messageCount) {
+  private static int[] countMessagesByKey(ModeledWorkload workload, int messageCount) {
     int[] counts = new int[KEY_COUNT];
     for (int remainder = 0; remainder < 3; remainder++) {
       int[] keys = IntStream.iterate(remainder, key -> key < KEY_COUNT, key -> key + 3).toArray();
@@ -78,10 +79,10 @@ class WorkloadTest {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"BURST", "PIPELINE"},
+      names = {"BURST", "PIPELINE", "TENANTS"},
       mode = EnumSource.Mode.EXCLUDE)
   void modelMatchesGuestIncludingBacklog(WorkloadKind kind) throws Exception {
-    Workload workload = createWorkload(kind);
+    ModeledWorkload workload = createWorkload(kind);
     List<Integer> ordinals = new ArrayList<>(IntStream.range(0, 4_000).boxed().toList());
     Collections.reverse(ordinals.subList(500, 1_000));
     for (int tenant = 0; tenant < Math.min(6, workload.getTenantCount()); tenant++) {
@@ -107,7 +108,7 @@ class WorkloadTest {
 
   @Test
   void fleetCallbacksExecuteAboutOneThousandInstructions() {
-    Workload workload = createWorkload(WorkloadKind.FLEET);
+    ModeledWorkload workload = createWorkload(WorkloadKind.FLEET);
     for (int tenant = 0; tenant < 3; tenant++) {
       int key = findFirstKey(workload, tenant);
       var counter = new InstructionCounter(workload.createModule(tenant, 0));
@@ -124,7 +125,7 @@ class WorkloadTest {
   @ParameterizedTest
   @EnumSource(names = {"FLEET", "FANOUT", "ZIPF"})
   void onePercentOfMessagesAlert(WorkloadKind kind) {
-    Workload workload = createWorkload(kind);
+    ModeledWorkload workload = createWorkload(kind);
     int alertCount = 0;
     for (int key = 0; key < KEY_COUNT; key++) {
       for (int module = 0; module < workload.getModuleNames().size(); module++) {
@@ -142,7 +143,7 @@ class WorkloadTest {
   @ParameterizedTest
   @EnumSource(names = {"FLEET", "ZIPF"})
   void payloadsAndStatesAreIncompressibleAndChangeBy32Bytes(WorkloadKind kind) throws Exception {
-    Workload workload = createWorkload(kind);
+    ModeledWorkload workload = createWorkload(kind);
     assertIncompressible(
         IntStream.range(0, 500).mapToObj(n -> createPayload(workload, n % 5, n)).toList());
     assertIncompressible(
@@ -155,7 +156,7 @@ class WorkloadTest {
 
   @Test
   void rewriteChangesTheWholeState() {
-    Workload workload = createWorkload(WorkloadKind.REWRITE);
+    ModeledWorkload workload = createWorkload(WorkloadKind.REWRITE);
     for (int key = 0; key < 500; key++) {
       int size = createPreloadedModel(workload, key, 0).getState().length;
       assertThat(countChangedBytes(workload, key)).isGreaterThanOrEqualTo(size - 4);
@@ -164,7 +165,7 @@ class WorkloadTest {
 
   @Test
   void fleetHasTheStateSizeMix() {
-    Workload workload = createWorkload(WorkloadKind.FLEET);
+    ModeledWorkload workload = createWorkload(WorkloadKind.FLEET);
     Map<Integer, Long> counts =
         IntStream.range(0, KEY_COUNT)
             .mapToObj(key -> createPreloadedModel(workload, key, 0).getState().length)
@@ -176,7 +177,7 @@ class WorkloadTest {
 
   @Test
   void fleetHasUnevenTenantsWithDistinctModules() {
-    Workload workload = createWorkload(WorkloadKind.FLEET);
+    ModeledWorkload workload = createWorkload(WorkloadKind.FLEET);
     Map<Integer, Long> sizes =
         IntStream.range(0, KEY_COUNT).boxed().collect(groupingBy(workload::getTenant, counting()));
     assertThat(sizes).hasSize(3_000);
