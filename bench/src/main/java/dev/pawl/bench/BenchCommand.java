@@ -3,6 +3,12 @@ package dev.pawl.bench;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.bench.run.Benchmark;
+import dev.pawl.bench.run.BenchmarkOptions;
+import dev.pawl.bench.run.BenchmarkResult;
+import dev.pawl.bench.run.Fault;
+import dev.pawl.bench.run.ResultFormat;
+import dev.pawl.bench.run.TargetCluster;
 import dev.pawl.bench.tenants.Language;
 import dev.pawl.bench.tenants.RuleSet;
 import dev.pawl.bench.tenants.TenantsOptions;

@@ -2,6 +2,9 @@ package dev.pawl.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.bench.http.HttpBenchmark;
+import dev.pawl.bench.http.HttpResultFormat;
+import dev.pawl.bench.run.ResultFormat;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.LocalCluster;
@@ -149,7 +152,7 @@ final class HttpBenchCommand implements Callable<Integer> {
           .println(
               printsJson
                   ? ResultFormat.JSON.writeValueAsString(result)
-                  : ResultFormat.formatText(result));
+                  : HttpResultFormat.formatText(result));
       return result.verification().mismatchCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }

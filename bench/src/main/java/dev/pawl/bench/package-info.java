@@ -1,4 +1,6 @@
-/** The open-loop load generator and its checker. {@link dev.pawl.bench.Benchmark} is the entry. */
+/**
+ * The open-loop load generator and its checker. {@link dev.pawl.bench.run.Benchmark} is the entry.
+ */
 @NullMarked
 package dev.pawl.bench;
 

@@ -3,6 +3,7 @@ package dev.pawl.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.bench.run.ResultFormat;
 import dev.pawl.bench.tenants.Language;
 import dev.pawl.bench.tenants.Oracles;
 import dev.pawl.client.PawlClient;

@@ -82,6 +82,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "bench",
         "protocol",
         "sandbox",
         "storage",

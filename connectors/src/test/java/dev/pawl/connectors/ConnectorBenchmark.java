@@ -4,10 +4,10 @@ import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.bench.Checker;
-import dev.pawl.bench.Latencies;
-import dev.pawl.bench.SendHistory;
-import dev.pawl.bench.Verification;
+import dev.pawl.bench.measurement.Latencies;
+import dev.pawl.bench.verification.Checker;
+import dev.pawl.bench.verification.SendHistory;
+import dev.pawl.bench.verification.Verification;
 import dev.pawl.bench.workload.GuestMath;
 import dev.pawl.bench.workload.KeySelector;
 import dev.pawl.bench.workload.Keys;

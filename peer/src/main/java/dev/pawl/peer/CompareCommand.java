@@ -2,8 +2,8 @@ package dev.pawl.peer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.bench.BenchmarkResult;
-import dev.pawl.bench.ResultFormat;
+import dev.pawl.bench.run.BenchmarkResult;
+import dev.pawl.bench.run.ResultFormat;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.server.DurationConverter;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.pawl.peer;
 
-import dev.pawl.bench.SendHistory;
+import dev.pawl.bench.verification.SendHistory;
 import dev.pawl.bench.workload.KeySelector;
 import dev.pawl.bench.workload.Keys;
 import dev.pawl.bench.workload.Workload;

@@ -2,11 +2,11 @@ package dev.pawl.peer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.pawl.bench.Checker;
-import dev.pawl.bench.Latencies;
-import dev.pawl.bench.RateSearch;
-import dev.pawl.bench.TrafficMeasurements;
-import dev.pawl.bench.Verification;
+import dev.pawl.bench.measurement.Latencies;
+import dev.pawl.bench.measurement.TrafficMeasurements;
+import dev.pawl.bench.run.RateSearch;
+import dev.pawl.bench.verification.Checker;
+import dev.pawl.bench.verification.Verification;
 import dev.pawl.bench.workload.Keys;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.bench.workload.ZipfHandler;

@@ -1,7 +1,7 @@
 package dev.pawl.peer;
 
-import dev.pawl.bench.Checker;
-import dev.pawl.bench.Latencies;
+import dev.pawl.bench.measurement.Latencies;
+import dev.pawl.bench.verification.Checker;
 import dev.pawl.bench.workload.GuestMath;
 import java.time.Duration;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.pawl.peer;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.pawl.bench.Latencies;
-import dev.pawl.bench.Verification;
+import dev.pawl.bench.measurement.Latencies;
+import dev.pawl.bench.verification.Verification;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package dev.pawl.peer;
 
-import dev.pawl.bench.BenchmarkResult;
-import dev.pawl.bench.ResultFormat;
+import dev.pawl.bench.run.BenchmarkResult;
+import dev.pawl.bench.run.ResultFormat;
 
 /**
  * The figures of one verified run of either system.

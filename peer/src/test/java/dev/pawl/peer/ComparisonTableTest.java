@@ -2,7 +2,7 @@ package dev.pawl.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.bench.ResultFormat;
+import dev.pawl.bench.run.ResultFormat;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTableTest {

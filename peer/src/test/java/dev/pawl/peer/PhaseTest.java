@@ -2,7 +2,7 @@ package dev.pawl.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.bench.Latencies;
+import dev.pawl.bench.measurement.Latencies;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,50 @@
+package dev.pawl.bench.run;
+
+import dev.pawl.bench.support.Concurrently;
+import dev.pawl.bench.verification.Checker;
+import dev.pawl.bench.verification.Verification;
+import dev.pawl.bench.workload.Keys;
+import dev.pawl.bench.workload.Workload;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.InstancePage;
+import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the instances of a workload's tenants, and passes them to the checker. */
+public record InstanceReader(
+    PawlClient client, Workload workload, Tenants tenants, Checker checker) {
+  private static final int LIST_CONCURRENCY = 256;
+
+  /** Call it once, after the checker has every output. */
+  public Verification verify(KeyPlacement placement) {
+    Depots depots = workload.hasDepots() ? new Depots(workload.getTenantCount()) : null;
+    Concurrently.forEach(
+        placement.listRanges(), LIST_CONCURRENCY, range -> checkRange(range, depots));
+    Verification vehicles = checker.finish();
+    return depots == null ? vehicles : vehicles.merge(depots.verify(client.getAdmin(), tenants));
+  }
+
+  private void checkRange(KeyPlacement.Range range, @Nullable Depots depots) {
+    List<String> moduleNames = workload.getModuleNames();
+    int streamId = tenants.getStreamId(range.stream());
+    for (int moduleIndex = 0;
+        moduleIndex < workload.getModuleCount(range.stream());
+        moduleIndex++) {
+      byte[] pageToken = Bytes.EMPTY;
+      do {
+        var request = new ListInstances(streamId, moduleNames.get(moduleIndex), pageToken);
+        InstancePage page = PawlClient.await(client.call(range.partition(), request));
+        for (Instance instance : page.instances()) {
+          checker.addInstance(range.stream(), moduleIndex, instance.key(), instance.state());
+          if (depots != null) {
+            depots.addVehicle(workload.getTenant(Keys.parseName(instance.key())), instance);
+          }
+        }
+        pageToken = page.nextPageToken();
+      } while (pageToken.length > 0);
+    }
+  }
+}

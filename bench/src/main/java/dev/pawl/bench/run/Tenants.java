@@ -1,0 +1,124 @@
+package dev.pawl.bench.run;
+
+import dev.pawl.bench.support.Concurrently;
+import dev.pawl.bench.workload.Workload;
+import dev.pawl.client.Admin;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Subscription;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The tenants that one client owns, and its subscription to all tenants' outputs.
+ *
+ * <p>Their names share a random prefix, so a run touches nothing that the cluster already has. For
+ * the same reason, only their own {@code default} subscriptions are deleted.
+ */
+public final class Tenants {
+  public static final String STREAM = "telemetry";
+
+  /** Of all clients together. The catalog refuses further calls of one caller. */
+  private static final int CATALOG_CONCURRENCY = 128;
+
+  private final Admin admin;
+  private final Workload workload;
+  private final List<Integer> ownedTenants;
+  private final int[] streamIds;
+  private final int concurrency;
+  private final String prefix = "bench-%08x".formatted(ThreadLocalRandom.current().nextInt());
+  private final Set<String> createdNames = ConcurrentHashMap.newKeySet();
+  private boolean hasSubscription;
+
+  public Tenants(Admin admin, Workload workload, int clientIndex, int clientCount) {
+    this.admin = admin;
+    this.workload = workload;
+    concurrency = Math.ceilDiv(CATALOG_CONCURRENCY, clientCount);
+    streamIds = new int[workload.getStreamCount()];
+    ownedTenants =
+        IntStream.iterate(
+                clientIndex,
+                tenant -> tenant < workload.getTenantCount(),
+                tenant -> tenant + clientCount)
+            .boxed()
+            .toList();
+  }
+
+  /** Creates the tenants, their modules and the subscription. */
+  public void deploy() {
+    admin.createSubscription(
+        PartitionRequest.ALL_STREAMS, getSubscriptionName(), /* replacesDefault= */ false);
+    hasSubscription = true;
+    Concurrently.forEach(ownedTenants, concurrency, this::deployTenant);
+  }
+
+  private void deployTenant(int tenant) {
+    String name = createTenant(Integer.toString(tenant));
+    if (workload.hasDepots()) {
+      Depots.deployModule(admin, name);
+      deleteDefaultSubscription(admin.describeStream(name, Depots.STREAM).id());
+    }
+    List<Integer> streams = workload.listStreams(tenant);
+    for (int stream : streams) {
+      deployStream(name, streams.size() == 1 ? STREAM : STREAM + "-" + stream, stream);
+    }
+  }
+
+  private void deployStream(String tenantName, String streamName, int stream) {
+    for (int index = 0; index < workload.getModuleCount(stream); index++) {
+      String moduleName = workload.getModuleNames().get(index);
+      byte[] binary = workload.createModule(stream, index);
+      admin.deployModule(tenantName, streamName, moduleName, binary, /* resetState= */ false);
+    }
+    streamIds[stream] = admin.describeStream(tenantName, streamName).id();
+    deleteDefaultSubscription(streamIds[stream]);
+  }
+
+  private void deleteDefaultSubscription(int streamId) {
+    admin.deleteSubscription(streamId, Subscription.DEFAULT_NAME, /* discardsUnread= */ true);
+  }
+
+  /** Creates a tenant that {@link #removeAll} removes, and returns its full name. */
+  String createTenant(String suffix) {
+    String name = admin.createTenant(prefix + "-" + suffix).name();
+    createdNames.add(name);
+    return name;
+  }
+
+  void removeTenant(String name) {
+    admin.removeTenant(name);
+    createdNames.remove(name);
+  }
+
+  /** Removes everything that this object created. */
+  void removeAll() {
+    if (hasSubscription) {
+      admin.deleteSubscription(
+          PartitionRequest.ALL_STREAMS, getSubscriptionName(), /* discardsUnread= */ true);
+    }
+    Concurrently.forEach(List.copyOf(createdNames), concurrency, this::removeTenant);
+  }
+
+  public List<Integer> getOwnedTenants() {
+    return ownedTenants;
+  }
+
+  /** Returns whether {@link #deploy} has created {@code stream}. Stream ids start at 1. */
+  boolean isOwned(int stream) {
+    return streamIds[stream] != 0;
+  }
+
+  public String getName(int tenant) {
+    return prefix + "-" + tenant;
+  }
+
+  public String getSubscriptionName() {
+    return prefix;
+  }
+
+  public int getStreamId(int stream) {
+    return streamIds[stream];
+  }
+}
