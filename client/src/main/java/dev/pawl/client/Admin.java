@@ -14,6 +14,7 @@ import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
+import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
@@ -39,6 +40,7 @@ import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -148,6 +150,17 @@ public final class Admin {
    */
   public List<Integer> acceptTime() {
     return PawlClient.await(client.callAnyNode(new AcceptTime())).nodeIds();
+  }
+
+  /**
+   * Raises the cluster version to the latest, which refuses clients of earlier releases. It needs
+   * every node, and cannot be undone.
+   *
+   * @param disconnectsOldClients whether to proceed while such a client is connected; otherwise the
+   *     refusal names it
+   */
+  public ClusterUpgraded upgradeCluster(boolean disconnectsOldClients) {
+    return callCatalog(new UpgradeCluster(disconnectsOldClients));
   }
 
   /** Returns a new id for {@link #withChangeId}, as URL-safe text. */

@@ -475,6 +475,30 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   record Binary(byte[] bytes) {}
 
+  /** Asks which of the blobs that a node would delete are in use. Nodes send it. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record FindBlobUses(List<String> hashes) implements CatalogRequest<BlobUses> {}
+
+  /**
+   * The blobs of a request that are in use.
+   *
+   * @param pinnedHashes those that a request is reading, or may be about to name
+   * @param namedHashes those that a stream names
+   */
+  record BlobUses(List<String> pinnedHashes, List<String> namedHashes) {}
+
+  /**
+   * Raises the cluster version to the latest, which needs every node. It cannot be undone.
+   *
+   * @param disconnectsOldClients whether to proceed although a client that the version refuses is
+   *     connected
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record UpgradeCluster(boolean disconnectsOldClients) implements CatalogRequest<ClusterUpgraded> {}
+
+  /** {@code disconnectedClients} has the hosts and tokens of the first few. */
+  record ClusterUpgraded(int previousVersion, int version, List<String> disconnectedClients) {}
+
   /**
    * Creates tenants that nothing but a restore can use until {@link FinishRestore}, and reserves
    * ids for each of {@code origins}. It first removes the tenants of an unfinished restore.
@@ -514,6 +538,10 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
         List<StreamDefinition> streams,
         List<CatalogBackup.SavedToken> tokens) {
       this(firstTenantId, binaries, streams, tokens, List.of());
+    }
+
+    public RestoreObjects withoutBinaries() {
+      return new RestoreObjects(firstTenantId, List.of(), streams, tokens, savedTenantIds);
     }
   }
 

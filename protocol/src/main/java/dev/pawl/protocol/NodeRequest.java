@@ -6,7 +6,9 @@ import static dev.pawl.protocol.Principal.Role.ADMIN;
 import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
+import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.time.DurationBuckets;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.protocol.values.Stage;
@@ -15,12 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that any node answers by itself, from its copy of the catalog. */
 public sealed interface NodeRequest<R extends Record> extends Request<R> {
-  /** Opens a connection. The client sends nothing else until the reply. */
+  /**
+   * Opens a connection. The client sends nothing else until the reply.
+   *
+   * @param maxClusterVersion the highest that the client supports, or 0 before release 0.3.0
+   */
   @Operation(
       roles = {SEND, READ},
       effect = NONE)
-  record Hello(int protocolVersion, String token, @Nullable SignedEpoch epoch)
+  record Hello(
+      int protocolVersion, String token, @Nullable SignedEpoch epoch, int maxClusterVersion)
       implements NodeRequest<Welcome> {
+    public Hello(int protocolVersion, String token, @Nullable SignedEpoch epoch) {
+      this(protocolVersion, token, epoch, ClusterFeature.LATEST_VERSION);
+    }
+
     public Hello(int protocolVersion, String token) {
       this(protocolVersion, token, null);
     }
@@ -201,6 +212,22 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   /** Reads one binary of the catalog whose pages had {@code version}, as a page of its own. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record ReadCatalogBinary(long version, String sha256) implements NodeRequest<CatalogPage> {}
+
+  /** Reads a part of a blob, unverified, or fails with {@link ErrorCode#NOT_FOUND}. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record ReadBlob(String sha256, long offset, int maxBytes) implements NodeRequest<BlobChunk> {}
+
+  record BlobChunk(byte[] bytes, long totalBytes) {}
+
+  /** Has a node read blobs from {@code sourceId}, and is answered once it has fsynced them all. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record StoreBlobs(List<String> hashes, int sourceId) implements NodeRequest<Done> {}
+
+  /** Asks whether the caller may rely on this node's copies of blobs, and so delete its own. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record ConfirmBlobs(List<String> hashes) implements NodeRequest<LackedBlobs> {}
+
+  record LackedBlobs(List<String> hashes) {}
 
   /** Loads a deployed binary with its next configuration, and is answered once that has ended. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)

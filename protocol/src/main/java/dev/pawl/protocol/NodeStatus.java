@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * @param ignoredJumpMillis see {@link Clock#getIgnoredJumpMillis}
  * @param isTimeProvisional see {@link Clock#isProvisional}
  * @param overrideDelayMillis for how much longer an override waits for restart markers to expire
+ * @param oldClients the first few connected clients that the latest cluster version refuses
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -89,7 +90,9 @@ public record NodeStatus(
     long epochMillis,
     long ignoredJumpMillis,
     boolean isTimeProvisional,
-    long overrideDelayMillis) {
+    long overrideDelayMillis,
+    @Nullable BlobStatus blobs,
+    List<String> oldClients) {
   public static final long NO_CLUSTER = 0;
 
   public ProcessSample toProcessSample() {
@@ -98,6 +101,14 @@ public record NodeStatus(
 
   /** The process that answered a poll, and its monotonic clock at that moment. */
   public record ProcessSample(int nodeId, long bootId, long monotonicMillis) {}
+
+  /**
+   * The blobs that the node needs, and has failed to fetch.
+   *
+   * @param missingCount those that it has no room for, or that no running node has
+   * @param lostModules the paths of the first few modules whose active code no node has at all
+   */
+  public record BlobStatus(int missingCount, List<String> lostModules) {}
 
   /** A replica that waits for the node {@code awaitedNodeId}. */
   public record Wait(int groupId, int awaitedNodeId) {}

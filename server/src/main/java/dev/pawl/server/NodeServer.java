@@ -38,6 +38,7 @@ import dev.pawl.server.transport.RetainedEpochs;
 import dev.pawl.server.transport.Transport;
 import dev.pawl.server.transport.TransportConfig;
 import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.blob.BlobStore;
 import dev.pawl.storage.local.LocalPlatform;
 import dev.pawl.storage.local.MarkerFile;
 import dev.pawl.storage.node.NodeStorage;
@@ -309,6 +310,21 @@ public final class NodeServer implements AutoCloseable {
     }
 
     @Override
+    public BlobStore openBlobStore(Executor loop) {
+      return storage.openBlobStore(loop);
+    }
+
+    @Override
+    public List<String> listOldClients() {
+      return transport.listOldClients();
+    }
+
+    @Override
+    public void onClusterVersionChanged() {
+      transport.closeOldClients();
+    }
+
+    @Override
     public Pool getModulePool() {
       return pools.modules();
     }
@@ -379,6 +395,11 @@ public final class NodeServer implements AutoCloseable {
     @Override
     public long getClusterId() {
       return node.getClusterId();
+    }
+
+    @Override
+    public int getClusterVersion() {
+      return node.getCatalog().getCluster().clusterVersion();
     }
 
     @Override

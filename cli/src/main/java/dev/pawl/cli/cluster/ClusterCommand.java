@@ -3,6 +3,7 @@ package dev.pawl.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
@@ -104,6 +105,31 @@ public final class ClusterCommand {
               nodeIds.isEmpty()
                   ? "No running node ignores a jump of its clock."
                   : "Nodes " + nodeIds + " now follow their clocks.");
+    }
+  }
+
+  @Command(
+      name = "upgrade",
+      description = {
+        "Raises the cluster version to the latest, which refuses clients and commands of earlier releases.",
+        "Every node must run this release. It cannot be undone."
+      })
+  void upgradeCluster(
+      @Option(
+              names = "--disconnect-old-clients",
+              description = "Proceeds although such a client is connected.")
+          boolean disconnectsOldClients,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    try (PawlClient client = cluster.connect()) {
+      ClusterUpgraded result = client.getAdmin().upgradeCluster(disconnectsOldClients);
+      result.disconnectedClients().forEach(name -> getOut().println("Disconnected " + name + "."));
+      getOut()
+          .println(
+              result.previousVersion() == result.version()
+                  ? "The cluster already has version %d.".formatted(result.version())
+                  : "Raised the cluster version from %d to %d."
+                      .formatted(result.previousVersion(), result.version()));
     }
   }
 

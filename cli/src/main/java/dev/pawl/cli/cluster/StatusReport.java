@@ -5,6 +5,7 @@ import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ClusterStatus.DiskAge;
 import dev.pawl.protocol.ClusterStatus.Member;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.server.rendering.Row;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -113,6 +114,11 @@ final class StatusReport {
             .filter(member -> member.maxClusterVersion() <= version)
             .map(member -> member.spec().id())
             .toList();
+    if (awaitedIds.isEmpty() && version >= ClusterFeature.LAST_AUTOMATIC_VERSION) {
+      return Optional.of(
+          "The cluster has version %d. Once every client has this release, run 'pawl cluster upgrade'."
+              .formatted(version));
+    }
     return awaitedIds.isEmpty() || awaitedIds.size() == status.members().size()
         ? Optional.empty()
         : Optional.of(

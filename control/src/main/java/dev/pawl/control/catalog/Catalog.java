@@ -41,10 +41,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * One version of the catalog. Immutable and thread-safe: its maps are persistent, so a change costs
@@ -71,7 +73,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, RevocationsRow> revocations = TreePMap.empty();
   private TreePMap<String, LedgerRow> ledger = TreePMap.empty();
   private TreePMap<String, BinaryRow> binaries = TreePMap.empty();
-  private TreePMap<String, Integer> binaryReferenceCounts = TreePMap.empty();
+  private TreePMap<String, TreePSet<Integer>> streamIdsByBinary = TreePMap.empty();
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
   private ConnectorBindings connectorBindings = ConnectorBindings.EMPTY;
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
@@ -100,7 +102,7 @@ public final class Catalog implements Definitions {
     revocations = base.revocations;
     ledger = base.ledger;
     binaries = base.binaries;
-    binaryReferenceCounts = base.binaryReferenceCounts;
+    streamIdsByBinary = base.streamIdsByBinary;
     subscriptions = base.subscriptions;
     connectorBindings = base.connectorBindings;
     replacedDefaults = base.replacedDefaults;
@@ -296,11 +298,33 @@ public final class Catalog implements Definitions {
 
   /** Returns the hash of every binary that a version of a module names. */
   public Set<String> getReferencedBinaries() {
-    return binaryReferenceCounts.keySet();
+    return streamIdsByBinary.keySet();
   }
 
   public boolean isBinaryReferenced(String sha256) {
-    return binaryReferenceCounts.containsKey(sha256);
+    return streamIdsByBinary.containsKey(sha256);
+  }
+
+  /** Returns the streams that have a version with this binary or configuration, by ascending id. */
+  public Stream<StreamDefinition> findStreamsNaming(String sha256) {
+    TreePSet<Integer> ids = streamIdsByBinary.get(sha256);
+    return ids == null ? Stream.empty() : ids.stream().map(id -> requireNonNull(findStream(id)));
+  }
+
+  /** Returns the path of each module that has an active version with it. */
+  public Stream<String> findModulesRunning(String sha256) {
+    return findStreamsNaming(sha256)
+        .flatMap(
+            stream ->
+                stream.modules().stream()
+                    .filter(
+                        module ->
+                            module.versions().stream()
+                                .anyMatch(
+                                    it ->
+                                        module.isActive(it)
+                                            && it.listBinaryHashes().contains(sha256)))
+                    .map(module -> getPath(stream.tenant(), stream.name()) + "/" + module.name()));
   }
 
   public ConnectorBindings getConnectorBindings() {
@@ -446,8 +470,8 @@ public final class Catalog implements Definitions {
         StreamRow row =
             mutation.isDeletion() ? stored : Format1Layouts.assignLayouts(stored, binaries);
         StreamDefinition stream = row.definition();
-        addBinaryReferences(streams.get(stream.id()), -1);
-        addBinaryReferences(mutation.isDeletion() ? null : row, 1);
+        updateBinaryIndex(streams.get(stream.id()), TreePSet::minus);
+        updateBinaryIndex(mutation.isDeletion() ? null : row, TreePSet::plus);
         streams = update(streams, stream.id(), row, mutation);
         streamsByPath =
             update(streamsByPath, getPath(stream.tenant(), stream.name()), row, mutation);
@@ -467,16 +491,18 @@ public final class Catalog implements Definitions {
         && subscription.name().equals(Subscription.DEFAULT_NAME);
   }
 
-  private void addBinaryReferences(@Nullable StreamRow stream, int delta) {
+  private void updateBinaryIndex(
+      @Nullable StreamRow stream,
+      BiFunction<TreePSet<Integer>, Integer, TreePSet<Integer>> change) {
     if (stream == null) {
       return;
     }
     for (String sha256 : stream.listBinaryHashes()) {
-      int count = binaryReferenceCounts.getOrDefault(sha256, 0) + delta;
-      binaryReferenceCounts =
-          count == 0
-              ? binaryReferenceCounts.minus(sha256)
-              : binaryReferenceCounts.plus(sha256, count);
+      TreePSet<Integer> ids =
+          change.apply(
+              streamIdsByBinary.getOrDefault(sha256, TreePSet.empty()), stream.definition().id());
+      streamIdsByBinary =
+          ids.isEmpty() ? streamIdsByBinary.minus(sha256) : streamIdsByBinary.plus(sha256, ids);
     }
   }
 

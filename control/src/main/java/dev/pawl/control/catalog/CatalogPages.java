@@ -7,13 +7,14 @@ import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.CatalogPage;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * One version of the catalog as bounded pages, for a node that replication does not reach. They
- * omit the results of changes, which only a leader reads. Binaries are read one by one, since the
- * node has most of them.
+ * omit the results of changes, which only a leader reads. Before {@link ClusterFeature#BLOBS},
+ * binaries are read one by one, since the node has most of them.
  */
 public final class CatalogPages {
   private static final int FULL_PAGE_BYTES = 1 << 20;
@@ -23,10 +24,12 @@ public final class CatalogPages {
 
   public CatalogPages(Catalog catalog) {
     this.catalog = catalog;
+    boolean omitsBinaries = !catalog.isEnabled(ClusterFeature.BLOBS);
     rows =
         catalog
             .streamRows()
-            .filter(row -> !(row instanceof BinaryRow || row instanceof ChangeRow))
+            .filter(
+                row -> !((omitsBinaries && row instanceof BinaryRow) || row instanceof ChangeRow))
             .toList();
   }
 

@@ -50,7 +50,10 @@ public final class CopyAdoption {
     for (Mutation mutation : logged.computeMutationsTo(copy)) {
       Row row = mutation.row();
       if (mutation.isDeletion()) {
-        transaction.delete(row);
+        // If the copy has made a binary a blob, that may be lost, and so is made again.
+        if (!(row instanceof BinaryRow binary && copy.isBinaryReferenced(binary.sha256()))) {
+          transaction.delete(row);
+        }
       } else if (!(row instanceof BinaryRow || row instanceof CountersRow)
           && !row.equals(loggedRowsByKey.get(row.getKey()))) {
         transaction.put(row);

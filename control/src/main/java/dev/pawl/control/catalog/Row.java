@@ -271,7 +271,7 @@ public sealed interface Row
   /** See {@link ConnectorBindings}. */
   record ConnectorRow(ConnectorBinding binding) implements Row {}
 
-  /** A module's binary or configuration, shared by every version that has them. */
+  /** A binary or configuration from before {@link ClusterFeature#BLOBS}, shared by its versions. */
   record BinaryRow(String sha256, byte[] wasm) implements Row {}
 
   /** A subscription to every stream of every tenant. */

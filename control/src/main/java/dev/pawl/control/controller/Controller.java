@@ -218,6 +218,7 @@ public final class Controller {
     int version =
         catalog.getNodes().stream()
             .mapToInt(node -> monitor.getMaxClusterVersion(node.getId()))
+            .map(supported -> Math.min(supported, ClusterFeature.LAST_AUTOMATIC_VERSION))
             .min()
             .orElse(0);
     if (version > catalog.getCluster().clusterVersion()) {
@@ -296,10 +297,11 @@ public final class Controller {
             && assignment.target().stream().allMatch(hasArrived.or(monitor::isSilent));
   }
 
-  private static void removeDrainedNodes(Transaction transaction) {
+  private void removeDrainedNodes(Transaction transaction) {
     Catalog catalog = transaction.getCatalog();
     for (NodeRow node : catalog.getNodes()) {
       if (node.state() == NodeState.LEAVING
+          && !(catalog.isEnabled(ClusterFeature.BLOBS) && monitor.mayHoldBlobs(node.getId()))
           && catalog.getAssignments().stream()
               .noneMatch(assignment -> assignment.getHostIds().contains(node.getId()))) {
         LOG.info("Removing node {}, which has no replica left", node.getId());

@@ -20,7 +20,8 @@ final class NodeMonitor {
       long catalogVersion,
       Set<ControlMessage.Arrival> arrivals,
       List<Integer> reducedPartitions,
-      int maxClusterVersion) {}
+      int maxClusterVersion,
+      boolean mayHoldBlobs) {}
 
   private final Timers timers;
   private final long replaceAfterMillis;
@@ -31,7 +32,7 @@ final class NodeMonitor {
   NodeMonitor(Timers timers, long replaceAfterMillis) {
     this.timers = timers;
     this.replaceAfterMillis = replaceAfterMillis;
-    noContact = new Contact(timers.getMonotonicMillis(), 0, Set.of(), List.of(), 0);
+    noContact = new Contact(timers.getMonotonicMillis(), 0, Set.of(), List.of(), 0, true);
   }
 
   void onReport(int nodeId, ControlMessage.Report report) {
@@ -43,7 +44,8 @@ final class NodeMonitor {
             report.catalogVersion(),
             Set.copyOf(report.arrivals()),
             report.reducedPartitions(),
-            report.maxClusterVersion()));
+            report.maxClusterVersion(),
+            report.mayHoldBlobs()));
   }
 
   /** Returns whether the node has recently reported a current catalog. */
@@ -59,6 +61,11 @@ final class NodeMonitor {
   /** Returns 0 for a node that is not up, since it may return with any release. */
   int getMaxClusterVersion(int nodeId) {
     return isUp(nodeId) ? getContact(nodeId).maxClusterVersion() : 0;
+  }
+
+  /** Returns whether the node may still have to pass a blob on to others. */
+  boolean mayHoldBlobs(int nodeId) {
+    return getContact(nodeId).mayHoldBlobs() && !isDead(nodeId);
   }
 
   boolean hasSeen(int nodeId, Assignment assignment) {

@@ -10,6 +10,8 @@ import dev.pawl.protocol.NodeRequest.CatalogPage;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ClusterFeature;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +36,8 @@ public record CatalogDownload(
           Catalog extended = CatalogPages.applyPage(partial, page);
           if (page.nextOffset() > 0) {
             readPages(new ReadCatalog(page.version(), page.nextOffset()), extended);
+          } else if (extended.isEnabled(ClusterFeature.BLOBS)) {
+            readBinaries(Collections.emptyIterator(), extended);
           } else {
             readBinaries(extended.getReferencedBinaries().iterator(), extended);
           }

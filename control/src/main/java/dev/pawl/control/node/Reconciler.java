@@ -207,7 +207,8 @@ public final class Reconciler {
         config.maxClusterVersion(),
         hasUncheckedLoss,
         "",
-        host.pollTakeoverRequests());
+        host.pollTakeoverRequests(),
+        /* mayHoldBlobs= */ false);
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */

@@ -7,6 +7,7 @@ import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.storage.Storage;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends the node's heartbeat to the controller, on the control loop. Every loop contributes to it,
@@ -22,6 +23,7 @@ public final class Reporter {
   private final PeerMessenger peers;
   private final Timers timers;
   private final String certificateFingerprint;
+  private final BooleanSupplier mayHoldBlobs;
 
   public Reporter(
       ReportRoutes routes,
@@ -29,7 +31,9 @@ public final class Reporter {
       Storage storage,
       PeerMessenger peers,
       Timers timers,
-      String certificateFingerprint) {
+      String certificateFingerprint,
+      BooleanSupplier mayHoldBlobs) {
+    this.mayHoldBlobs = mayHoldBlobs;
     this.certificateFingerprint = certificateFingerprint;
     this.routes = routes;
     this.loops = loops;
@@ -63,7 +67,8 @@ public final class Reporter {
               parts.getFirst().maxClusterVersion(),
               parts.stream().anyMatch(ControlMessage.Report::hasUncheckedLoss),
               certificateFingerprint,
-              parts.stream().flatMap(part -> part.takeoverRequests().stream()).toList()));
+              parts.stream().flatMap(part -> part.takeoverRequests().stream()).toList(),
+              mayHoldBlobs.getAsBoolean()));
     }
     scheduleReport();
   }

@@ -5,6 +5,7 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.NodeStatus.BlobStatus;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.Routing;
 import dev.pawl.replication.Replica;
@@ -177,6 +178,9 @@ public final class StatusSummary {
           "The volume of node %d is full. Remove data, or enlarge it. Partitions refuse messages while most of their replicas are on full volumes."
               .formatted(nodeId));
     }
+    if (status.blobs() != null) {
+      describeBlobs(nodeId, status.blobs());
+    }
     Set<Integer> normalIds = new HashSet<>(status.groupIds());
     status.recoveringGroupIds().forEach(normalIds::remove);
     abnormalIds.removeAll(normalIds);
@@ -232,6 +236,21 @@ public final class StatusSummary {
           "The last proceed-without takes effect in %d s, once the restart markers of ended processes have expired. Until then, start or restart no node."
               .formatted(Math.ceilDiv(delayMillis, 1_000)));
     }
+  }
+
+  private void describeBlobs(int nodeId, BlobStatus blobs) {
+    if (blobs.missingCount() > 0) {
+      isEveryReplicaNormal = false;
+      problems.add(
+          "Node %d lacks %d binaries or configurations, because its volume is full or no running node has them."
+              .formatted(nodeId, blobs.missingCount()));
+    }
+    blobs.lostModules().stream()
+        .map(
+            "The code of module %s was lost with every node that had it, so its messages wait. Deploy it again, with its configuration, or remove it."
+                ::formatted)
+        .filter(problem -> !problems.contains(problem))
+        .forEach(problems::add);
   }
 
   private List<Integer> findLeaders() {

@@ -35,6 +35,7 @@ public sealed interface ControlMessage {
    * @param maxClusterVersion the highest cluster version that it supports
    * @param hasUncheckedLoss whether it leads a partition whose history epoch is not checked
    * @param certificateFingerprint empty without TLS
+   * @param mayHoldBlobs false once it has no blob, and its catalog gives it no reason to get one
    */
   record Report(
       long catalogVersion,
@@ -45,7 +46,8 @@ public sealed interface ControlMessage {
       int maxClusterVersion,
       boolean hasUncheckedLoss,
       String certificateFingerprint,
-      List<TakeoverRequest> takeoverRequests)
+      List<TakeoverRequest> takeoverRequests,
+      boolean mayHoldBlobs)
       implements ControlMessage {}
 
   /**

@@ -16,7 +16,6 @@ import dev.pawl.protocol.CatalogBackup.SavedSubscription;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogBackup.SavedToken;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
-import dev.pawl.protocol.CatalogRequest.Binary;
 import dev.pawl.protocol.CatalogRequest.ClusterSettings;
 import dev.pawl.protocol.CatalogRequest.DiscardProgress;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
@@ -46,6 +45,9 @@ import java.util.concurrent.TimeUnit;
 
 /** The requests that read the catalog for a backup, and that restore tenants from one. */
 final class BackupCommands {
+  static final String MISSING_BINARY_MESSAGE =
+      "a module that the restore shares was removed; run it again";
+
   private final Transaction transaction;
   private final Catalog catalog;
 
@@ -75,14 +77,6 @@ final class BackupCommands {
         UnfinishedRestore.listTenants(catalog).stream().map(TenantRow::name).toList(),
         catalog.getCluster().clusterVersion(),
         catalog.getConnectorBindings().getRows().stream().map(ConnectorRow::binding).toList());
-  }
-
-  Binary getBinary(String sha256) {
-    BinaryRow binary = catalog.findBinary(sha256);
-    if (binary == null) {
-      throw new PawlException(ErrorCode.NOT_FOUND, "a module was removed during the backup");
-    }
-    return new Binary(binary.wasm());
   }
 
   /** Removes what an unfinished restore has left, creates the tenants, and reserves stream ids. */
@@ -246,9 +240,8 @@ final class BackupCommands {
                 true,
                 saved.isHeldAfterLoss()));
     for (String sha256 : stream.listBinaryHashes()) {
-      if (current.findBinary(sha256) == null) {
-        throw new PawlException(
-            ErrorCode.NOT_FOUND, "a module that the restore shares was removed; run it again");
+      if (!current.isEnabled(ClusterFeature.BLOBS) && current.findBinary(sha256) == null) {
+        throw new PawlException(ErrorCode.NOT_FOUND, MISSING_BINARY_MESSAGE);
       }
     }
     transaction.put(stream);

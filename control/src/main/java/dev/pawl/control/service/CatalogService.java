@@ -1,5 +1,7 @@
 package dev.pawl.control.service;
 
+import dev.pawl.control.blob.BlobMigration;
+import dev.pawl.control.blob.BlobStager;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.Row.CountersRow;
@@ -18,7 +20,6 @@ import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.ChangeExecutor.Attempt;
 import dev.pawl.control.validation.ModuleValidator;
-import dev.pawl.control.validation.ModuleValidator.Source;
 import dev.pawl.control.validation.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
@@ -36,6 +37,7 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DiscardRestore;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.FindBlobUses;
 import dev.pawl.protocol.CatalogRequest.FindSink;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
@@ -68,6 +70,7 @@ import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
+import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -83,7 +86,6 @@ import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -108,6 +110,8 @@ public final class CatalogService {
   private final ModuleValidator validator;
   private final RestoreAdmission restoreAdmission;
   private final ModulePreloader preloader;
+  private final BlobStager stager;
+  private final BinaryRequests binaries;
   private final NodeProbe nodeProbe;
   private final RevisionRounds rounds;
   private final RevisionPropagator revisionPropagator;
@@ -125,6 +129,7 @@ public final class CatalogService {
       Timers timers,
       PeerMessenger peers,
       ModuleValidator validator,
+      BlobStager stager,
       NodeProbe nodeProbe) {
     this.writer = writer;
     this.peers = peers;
@@ -140,6 +145,9 @@ public final class CatalogService {
     revisionPropagator =
         new RevisionPropagator(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
     changes = new ChangeExecutor(writer, revisionPropagator);
+    this.stager = stager;
+    binaries = new BinaryRequests(writer, stager, changes);
+    new BlobMigration(writer, stager).start(timers);
     removals = new CheckedRemovals(writer, poller, rounds, changes);
     deploys = new CheckedDeploys(writer, poller, rounds, changes);
     limiter = new ChangeLimiter(clock);
@@ -158,8 +166,12 @@ public final class CatalogService {
       onIdempotentRequest(responder, request);
       return;
     }
-    // Only an administrator makes a change, or uses up the tenant's rate of changes with one.
-    if (changeId == null || !principal.hasRole(Principal.Role.ADMIN)) {
+    if (request instanceof GetModuleConfig get) {
+      binaries.getConfig(responder, get);
+    } else if (request instanceof GetBinary(String sha256)) {
+      binaries.getBinary(responder, sha256);
+    } else if (changeId == null || !principal.hasRole(Principal.Role.ADMIN)) {
+      // Only an administrator makes a change, or uses up the tenant's rate of changes with one.
       writer.answerQuery(responder, transaction -> execute(transaction, responder, request));
     } else {
       onChange(new Attempt(responder, request, changeId));
@@ -240,8 +252,8 @@ public final class CatalogService {
         excludeNamesakes(
             attempt, transaction -> execute(transaction, attempt.responder(), attempt.request()));
     switch (attempt.request()) {
-      case DeployModule deploy -> deployModule(attempt, deploy);
-      case SetModuleConfig set -> setModuleConfig(attempt, set);
+      case DeployModule deploy -> validateModule(attempt, deploy);
+      case SetModuleConfig set -> validateModule(attempt, set);
       case RollBackModule rollBack -> changeModule(attempt, rollBack, command);
       case PromoteRollout promote -> changeModule(attempt, promote, command);
       case AbortRollout abort -> changeModule(attempt, abort, command);
@@ -256,7 +268,10 @@ public final class CatalogService {
           removals.removeStream(attempt, remove, command);
       case DeleteSubscription delete when delete.checksUnread() && wouldChange(command) ->
           removals.deleteSubscription(attempt, delete, command);
-      case RestoreObjects restore -> restoreObjects(attempt, restore, command);
+      case RestoreObjects restore -> restoreObjects(attempt, restore);
+      case UpgradeCluster upgrade ->
+          ClusterUpgrade.pollNodes(
+              writer.getCatalog(), peers, upgrade, polled -> changes.execute(attempt, polled));
       default -> changes.execute(attempt, command);
     }
   }
@@ -281,9 +296,8 @@ public final class CatalogService {
       case RevokeToken(String tokenId) -> tenants.revokeToken(tokenId);
       case ResumeTokens resume -> tenants.resumeTokens(resume);
       case ListTokens list -> tenants.listTokens(list.tenant());
-      case DeployModule _, SetModuleConfig _ ->
-          throw new IllegalArgumentException("the module is not validated");
-      case GetModuleConfig get -> modules.getConfig(get);
+      case DeployModule _, SetModuleConfig _, GetModuleConfig _, GetBinary _, UpgradeCluster _ ->
+          throw new IllegalArgumentException(request.getClass() + " takes more than one step");
       case RollBackModule rollBack -> modules.rollBack(rollBack, clock.getEpochMillis());
       case PromoteRollout promote -> modules.promoteRollout(promote);
       case AbortRollout abort -> modules.abortRollout(abort, null, clock.getEpochMillis());
@@ -317,7 +331,7 @@ public final class CatalogService {
           new LedgerCommands(transaction).recordErasure(erasure, clock.getEpochMillis());
       case ReadLedger(String pageToken) ->
           new LedgerCommands(transaction).readLedger(pageToken, clock.getEpochMillis());
-      case GetBinary(String sha256) -> backups.getBinary(sha256);
+      case FindBlobUses(List<String> hashes) -> stager.findUses(transaction.getCatalog(), hashes);
       case BeginRestore begin -> backups.beginRestore(begin);
       case RestoreObjects restore -> backups.restoreObjects(restore);
       case RestoreBindings restore -> backups.restoreBindings(restore);
@@ -341,9 +355,17 @@ public final class CatalogService {
         stream.map(found -> StaleTargetCheck.findModule(found, begin.module())).isPresent());
   }
 
-  private void restoreObjects(
-      Attempt attempt, RestoreObjects request, Function<Transaction, Record> command) {
+  private void restoreObjects(Attempt attempt, RestoreObjects request) {
     unfinishedRestore.onRequest();
+    if (writer.getCatalog().isEnabled(ClusterFeature.BLOBS)) {
+      binaries.stageRestore(
+          attempt, request, staged -> admitObjects(staged, request.withoutBinaries()));
+    } else {
+      admitObjects(attempt, request);
+    }
+  }
+
+  private void admitObjects(Attempt attempt, RestoreObjects request) {
     restoreAdmission.measureModules(
         request,
         writer.getCatalog(),
@@ -354,39 +376,19 @@ public final class CatalogService {
                   if (refusal != null) {
                     throw refusal.toException();
                   }
-                  return command.apply(transaction);
+                  return execute(transaction, attempt.responder(), request);
                 }));
   }
 
-  private void deployModule(Attempt attempt, DeployModule request) {
-    validateModule(
-        attempt,
-        request,
-        commands -> commands.getSource(request),
-        (commands, valid) -> commands.deploy(request, valid, clock.getEpochMillis()));
-  }
-
-  private void setModuleConfig(Attempt attempt, SetModuleConfig request) {
-    validateModule(
-        attempt,
-        request,
-        commands -> commands.getSource(request),
-        (commands, valid) -> commands.setConfig(request, valid, clock.getEpochMillis()));
-  }
-
-  /** Validates the source of a new version, and then runs {@code addVersion} as a module change. */
-  private void validateModule(
-      Attempt attempt,
-      ModuleChange target,
-      Function<ModuleCommands, Source> getSource,
-      BiFunction<ModuleCommands, ValidModule, Record> addVersion) {
+  /** Validates the source of a new version, and then adds that as a module change. */
+  private void validateModule(Attempt attempt, ModuleChange target) {
     Principal principal = attempt.responder().getPrincipal();
     ModuleCommands commands = new ModuleCommands(new Transaction(writer.getCatalog()), principal);
     TenantRow tenant;
-    Source source;
+    ModuleCommands.Inheritance inheritance;
     try {
       tenant = commands.authorize(target);
-      source = getSource.apply(commands);
+      inheritance = commands.getInheritance(target);
     } catch (PawlException refusal) {
       changes.refuse(attempt, refusal.toFailure());
       return;
@@ -400,39 +402,67 @@ public final class CatalogService {
       return;
     }
     long startNanos = clock.getMonotonicNanos();
-    validator.validate(
-        tenant.id(),
-        source,
-        attempt.responder(),
-        (valid, observed) -> {
-          Function<Transaction, Record> command =
-              excludeNamesakes(
-                  attempt,
-                  transaction ->
-                      addVersion.apply(new ModuleCommands(transaction, principal), valid));
-          Runnable change =
-              () ->
-                  changeModule(
-                      new Attempt(observed, attempt.request(), attempt.changeId()),
-                      target,
-                      command);
-          if (target instanceof SetModuleConfig && wouldChange(command)) {
-            preloader.preload(
-                new PreloadModule(tenant.id(), valid.code().id(), source.config()),
-                clock.getMonotonicNanos() - startNanos,
-                change);
-          } else {
-            change.run();
-          }
-        },
-        // It is decided like any change, since the tenant or this leadership may have ended.
-        (failure, observed) ->
-            changes.execute(
-                new Attempt(observed, attempt.request(), attempt.changeId()),
-                transaction -> {
-                  new ModuleCommands(transaction, principal).authorize(target);
-                  throw failure.toException();
-                }));
+    binaries.readSource(
+        attempt,
+        inheritance,
+        source ->
+            validator.validate(
+                tenant.id(),
+                source,
+                attempt.responder(),
+                (valid, observed) ->
+                    stageModule(
+                        attempt.withResponder(observed),
+                        target,
+                        valid,
+                        clock.getMonotonicNanos() - startNanos),
+                // It is decided like any change, since the tenant or this leadership may have
+                // ended.
+                (failure, observed) ->
+                    changes.execute(
+                        attempt.withResponder(observed),
+                        transaction -> {
+                          new ModuleCommands(transaction, principal).authorize(target);
+                          throw failure.toException();
+                        })));
+  }
+
+  /** A request that is refused stores nothing. */
+  private void stageModule(
+      Attempt attempt, ModuleChange target, ValidModule valid, long loadNanos) {
+    if (writer.getCatalog().isEnabled(ClusterFeature.BLOBS)
+        && tryCommand(createVersionCommand(attempt, valid.asStaged())) != null) {
+      binaries.stageSource(
+          attempt, valid, staged -> addVersion(staged, target, valid.asStaged(), loadNanos));
+    } else {
+      addVersion(attempt, target, valid, loadNanos);
+    }
+  }
+
+  private void addVersion(Attempt attempt, ModuleChange target, ValidModule valid, long loadNanos) {
+    Function<Transaction, Record> command = createVersionCommand(attempt, valid);
+    StreamDefinition stream = writer.getCatalog().findStream(target.tenant(), target.stream());
+    if (target instanceof SetModuleConfig && stream != null && wouldChange(command)) {
+      preloader.preload(
+          stream,
+          new PreloadModule(stream.tenantId(), valid.code().id(), valid.source().config()),
+          loadNanos,
+          () -> changeModule(attempt, target, command));
+    } else {
+      changeModule(attempt, target, command);
+    }
+  }
+
+  private Function<Transaction, Record> createVersionCommand(Attempt attempt, ValidModule valid) {
+    return excludeNamesakes(
+        attempt,
+        transaction -> {
+          var commands = new ModuleCommands(transaction, attempt.responder().getPrincipal());
+          return attempt.request() instanceof DeployModule deploy
+              ? commands.deploy(deploy, valid, clock.getEpochMillis())
+              : commands.setConfig(
+                  (SetModuleConfig) attempt.request(), valid, clock.getEpochMillis());
+        });
   }
 
   /** A new stream needs no round, because a partition waits for a stream that it does not know. */
@@ -503,13 +533,19 @@ public final class CatalogService {
 
   /** Runs a command without effect, so that one that is refused or repeated costs nothing more. */
   private boolean wouldChange(Function<Transaction, Record> command) {
+    Transaction trial = tryCommand(command);
+    return trial != null && !trial.finish().isEmpty();
+  }
+
+  /** Returns what a command would write, or null if it is refused. */
+  private @Nullable Transaction tryCommand(Function<Transaction, Record> command) {
     Transaction trial = new Transaction(writer.getCatalog());
     try {
       var _ = command.apply(trial);
     } catch (PawlException _) {
-      return false;
+      return null;
     }
-    return !trial.finish().isEmpty();
+    return trial;
   }
 
   /** The command runs first, because it checks the token's scope. */

@@ -29,7 +29,11 @@ import java.util.function.Function;
  */
 final class ChangeExecutor {
   /** One attempt of a change. */
-  record Attempt(Responder responder, CatalogRequest<?> request, ChangeId changeId) {}
+  record Attempt(Responder responder, CatalogRequest<?> request, ChangeId changeId) {
+    Attempt withResponder(Responder other) {
+      return new Attempt(other, request, changeId);
+    }
+  }
 
   private final CatalogWriter writer;
   private final RevisionPropagator revisionPropagator;

@@ -1,6 +1,5 @@
 package dev.pawl.control.service;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.control.catalog.Catalog;
@@ -12,14 +11,11 @@ import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRules;
-import dev.pawl.control.validation.ModuleValidator.Source;
 import dev.pawl.control.validation.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
-import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
-import dev.pawl.protocol.CatalogRequest.ModuleConfig;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
@@ -36,11 +32,9 @@ import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.protocol.values.Limits;
-import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +53,9 @@ final class ModuleCommands {
 
   /** Every running rollout takes a turn of the {@link RolloutMonitor}. */
   private static final int MAX_ROLLOUTS_PER_TENANT = 64;
+
+  /** What a new version takes from the catalog: its level, and the hash of one part or none. */
+  record Inheritance(ExecutionLevel level, String sha256) {}
 
   private final Transaction transaction;
   private final Catalog catalog;
@@ -83,16 +80,20 @@ final class ModuleCommands {
     return stream != null && findModule(stream, target.module()) != null;
   }
 
-  /** Completes a deploy with the module's configuration, unless the request has its own. */
-  Source getSource(DeployModule request) {
-    byte[] config = request.config();
-    if (config == null) {
-      StreamRow stream = catalog.findStreamRow(request.tenant(), request.stream());
-      ModuleDefinition module = stream == null ? null : findModule(stream, request.module());
-      config =
-          module == null ? Bytes.EMPTY : catalog.getConfig(module.getCurrentVersion().getCodeId());
+  /**
+   * A deploy inherits the module's configuration, unless it has one; a configuration, the binary.
+   */
+  Inheritance getInheritance(ModuleChange target) {
+    if (target instanceof DeployModule deploy) {
+      String configSha256 =
+          deploy.config() == null && hasModule(target)
+              ? getCurrentVersion(target.tenant(), target.stream(), target.module()).configSha256()
+              : CodeId.NO_CONFIG;
+      return new Inheritance(getLatestLevel(catalog), configSha256);
     }
-    return new Source(request.wasm(), getLatestLevel(catalog), config);
+    ModuleDefinition.Version current =
+        getCurrentVersion(target.tenant(), target.stream(), target.module());
+    return new Inheritance(ExecutionLevel.values()[current.executionLevel()], current.sha256());
   }
 
   /** Returns the highest level that every node can load. */
@@ -105,25 +106,14 @@ final class ModuleCommands {
         : ExecutionLevel.INITIALIZER;
   }
 
-  /** Completes a change of configuration with the module's binary. */
-  Source getSource(SetModuleConfig request) {
-    StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
-    ModuleDefinition.Version current = getModule(stream, request.module()).getCurrentVersion();
-    return new Source(
-        requireNonNull(catalog.findBinary(current.sha256())).wasm(),
-        ExecutionLevel.values()[current.executionLevel()],
-        request.config());
-  }
-
-  ModuleConfig getConfig(GetModuleConfig request) {
-    StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
-    ModuleDefinition.Version current = getModule(stream, request.module()).getCurrentVersion();
-    return new ModuleConfig(current.number(), catalog.getConfig(current.getCodeId()));
+  ModuleDefinition.Version getCurrentVersion(String tenant, String stream, String module) {
+    return getModule(Checks.getStream(catalog, principal, tenant, stream), module)
+        .getCurrentVersion();
   }
 
   Deployment deploy(DeployModule request, ValidModule valid, long nowMillis) {
     authorize(request);
-    requireUnchanged(valid.source(), getSource(request));
+    requireUnchanged(request, valid);
     int percent = requireNonNullElse(request.percent(), Rollout.FULL_PERCENT);
     RolloutRules.requireValidPercent(percent);
     StreamRow stream = catalog.findStreamRow(request.tenant(), request.stream());
@@ -208,17 +198,22 @@ final class ModuleCommands {
   }
 
   Deployment setConfig(SetModuleConfig request, ValidModule valid, long nowMillis) {
-    requireUnchanged(valid.source(), getSource(request));
+    requireUnchanged(request, valid);
     // Also if the rollout has this configuration, since only its share of the keys does.
     RolloutRules.requireNoneRunning(getModule(getStream(request), request.module()));
     return addCode(request, valid, /* resetState= */ false, nowMillis);
   }
 
   /** Another change may have replaced the part of a source that came from the catalog. */
-  private static void requireUnchanged(Source validated, Source current) {
-    if (!Arrays.equals(validated.wasm(), current.wasm())
-        || validated.level() != current.level()
-        || !Arrays.equals(validated.config(), current.config())) {
+  private void requireUnchanged(ModuleChange target, ValidModule valid) {
+    CodeId code = valid.code().id();
+    String inheritedSha256 =
+        switch (target) {
+          case DeployModule deploy ->
+              deploy.config() == null ? code.configSha256() : CodeId.NO_CONFIG;
+          default -> code.sha256();
+        };
+    if (!getInheritance(target).equals(new Inheritance(valid.source().level(), inheritedSha256))) {
       throw new PawlException(
           ErrorCode.CHANGE_EXPIRED,
           "the module's binary or configuration changed while this request was validated");
@@ -248,9 +243,11 @@ final class ModuleCommands {
             : previous;
     RolloutRules.requireNoneRunning(base);
     CodeId code = valid.code().id();
-    putBinary(code.sha256(), valid.source().wasm());
-    if (code.hasConfig()) {
-      putBinary(code.configSha256(), valid.source().config());
+    if (!valid.isStaged()) {
+      putBinary(code.sha256(), valid.source().wasm());
+      if (code.hasConfig()) {
+        putBinary(code.configSha256(), valid.source().config());
+      }
     }
     Deployment deployment =
         addVersion(

@@ -1,9 +1,10 @@
 package dev.pawl.control.service;
 
+import dev.pawl.control.blob.StreamHosts;
 import dev.pawl.control.catalog.CatalogWriter;
-import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.protocol.NodeRequest.PreloadModule;
+import dev.pawl.protocol.StreamDefinition;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -25,9 +26,11 @@ final class ModulePreloader {
     this.peers = peers;
   }
 
-  /** Runs {@code onDone} when all nodes have answered, or have had twice {@code loadNanos}. */
-  void preload(PreloadModule request, long loadNanos, Runnable onDone) {
-    List<Integer> nodeIds = writer.getCatalog().getNodes().stream().map(NodeRow::getId).toList();
+  /**
+   * Runs {@code onDone} when the stream's hosts have answered, or have had twice {@code loadNanos}.
+   */
+  void preload(StreamDefinition stream, PreloadModule request, long loadNanos, Runnable onDone) {
+    List<Integer> nodeIds = StreamHosts.listHostIds(writer.getCatalog(), stream);
     long sizeBytes = (long) nodeIds.size() * request.config().length;
     if (pendingBytes + sizeBytes > MAX_PENDING_BYTES) {
       onDone.run();

@@ -9,6 +9,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import java.util.ArrayList;
@@ -20,8 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a restore whose modules do not fit in the pool, before any node has to load them. Only
- * the control loop calls it.
+ * Refuses a restore whose definitions do not fit in the pool or, before {@link
+ * ClusterFeature#BLOBS}, whose modules do not. Only the control loop calls it.
  */
 final class RestoreAdmission {
   private final ModuleValidator validator;
@@ -60,6 +61,11 @@ final class RestoreAdmission {
         .forEach(binary -> binarySizesBySha256.put(Secrets.computeSha256(binary), binary.length));
     definitionBytes =
         request.streams().stream().mapToLong(ModuleValidator::estimateDefinitionBytes).sum();
+    if (catalog.isEnabled(ClusterFeature.BLOBS)) {
+      onRestoreBegun();
+      onMeasured.accept(checkRoom());
+      return;
+    }
     List<CodeId> activeCodes = new ArrayList<>();
     for (StreamDefinition stream : request.streams()) {
       for (ModuleDefinition module : stream.modules()) {

@@ -26,6 +26,7 @@ import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.NodeStatus.BlobStatus;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.frames.Frames;
@@ -66,6 +67,8 @@ public final class StatusService {
   private final Clock clock;
   private final boolean hasQuarantinedData;
   private final int maxClusterVersion;
+  private final Supplier<BlobStatus> blobStatus;
+  private final Supplier<List<String>> oldClients;
 
   public StatusService(
       NodeSpec self,
@@ -83,7 +86,11 @@ public final class StatusService {
       Storage storage,
       Clock clock,
       boolean hasQuarantinedData,
-      int maxClusterVersion) {
+      int maxClusterVersion,
+      Supplier<BlobStatus> blobStatus,
+      Supplier<List<String>> oldClients) {
+    this.blobStatus = blobStatus;
+    this.oldClients = oldClients;
     this.maxClusterVersion = maxClusterVersion;
     this.self = self;
     this.identities = identities;
@@ -229,7 +236,9 @@ public final class StatusService {
         clock.getEpochMillis(),
         clock.getIgnoredJumpMillis(),
         clock.isProvisional(),
-        catalogHost.getOverrideDelayMillis());
+        catalogHost.getOverrideDelayMillis(),
+        blobStatus.get(),
+        oldClients.get());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -61,7 +61,16 @@ public final class ModuleValidator {
     }
   }
 
-  public record ValidModule(Source source, VersionRules.Code code) {}
+  /** Unless it {@code isStaged} as blobs, its source goes into rows of the catalog. */
+  public record ValidModule(Source source, VersionRules.Code code, boolean isStaged) {
+    public ValidModule(Source source, VersionRules.Code code) {
+      this(source, code, false);
+    }
+
+    public ValidModule asStaged() {
+      return new ValidModule(source, code, true);
+    }
+  }
 
   private record Upload(
       int tenantId,
@@ -83,7 +92,7 @@ public final class ModuleValidator {
   private final Executor loopExecutor;
   private final Map<Integer, Backlog> backlogsByTenant = new HashMap<>();
 
-  /** Every node loads every module, so a deploy must fit in {@code pool}. */
+  /** A deployed module must fit in {@code pool}. */
   public ModuleValidator(
       GuestRuntime runtime,
       Pool pool,

@@ -210,13 +210,16 @@ class CommandsTest {
   void deploySelectsTheHighestLevelOfTheClusterVersion() {
     var request = new DeployModule("acme", "s", "m", new byte[1], false);
     setClusterVersion(2);
-    assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
+    assertThat(
+            new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
         .isEqualTo(ExecutionLevel.INITIALIZER);
     setClusterVersion(3);
-    assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
+    assertThat(
+            new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
         .isEqualTo(ExecutionLevel.SECOND_SCRIPT_ENGINE);
     setClusterVersion(4);
-    assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
+    assertThat(
+            new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
         .isEqualTo(ExecutionLevel.CURRENT);
   }
 

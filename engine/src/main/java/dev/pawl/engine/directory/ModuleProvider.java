@@ -20,12 +20,17 @@ public interface ModuleProvider {
     return findModule(code.withConfigOf(configSource));
   }
 
-  /** Returns whether any module is being compiled. */
+  /** Returns whether the code of a hosted stream is being fetched or compiled. */
   default boolean isLoading() {
     return false;
   }
 
-  /** Returns how many modules were evicted. When it rises, callers drop those that they hold. */
+  /** Returns a count that rises when the node has begun to host other streams. */
+  default long getHostingChangeCount() {
+    return 0;
+  }
+
+  /** Returns how often modules were evicted. When it rises, callers drop those that they hold. */
   default long getEvictionCount() {
     return 0;
   }

@@ -39,7 +39,7 @@ public final class StreamDirectory {
   /** The recent restores and the one before them, by the id of each one's last stream. */
   private final TreeMap<Integer, Long> restoreEpochsByStreamId = new TreeMap<>();
 
-  private boolean isWarm;
+  private long warmHostingChangeCount = -1;
   private long evictionCount;
 
   public StreamDirectory(ModuleProvider provider, EngineMetrics metrics, Scheduler scheduler) {
@@ -95,11 +95,15 @@ public final class StreamDirectory {
 
   /**
    * Returns whether the modules of {@code minRevision}, or of a later one, have been loaded. It
-   * then stays true, so that frequent deploys do not keep replicas from becoming warm.
+   * then stays true until the node hosts other streams, so that frequent deploys do not keep
+   * replicas from becoming warm.
    */
   public boolean pollWarm(long minRevision) {
-    isWarm = isWarm || (revision >= minRevision && !provider.isLoading());
-    return isWarm;
+    long changeCount = provider.getHostingChangeCount();
+    if (warmHostingChangeCount != changeCount && revision >= minRevision && !provider.isLoading()) {
+      warmHostingChangeCount = changeCount;
+    }
+    return warmHostingChangeCount == changeCount;
   }
 
   /** Returns whether the catalog has removed a stream or module that {@code state} still holds. */

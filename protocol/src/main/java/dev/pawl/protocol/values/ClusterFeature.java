@@ -1,11 +1,12 @@
 package dev.pawl.protocol.values;
 
+import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.PartitionRequest;
 
 /**
  * What a node may use only once every node understands it. The catalog holds a <em>cluster
- * version</em>, which the controller raises to the highest that all nodes support, and never
- * lowers.
+ * version</em>, which the controller raises to the highest that all nodes support, up to {@link
+ * #LAST_AUTOMATIC_VERSION}, and never lowers.
  *
  * <p>A release that adds a kind of message, entry or row, or a field that an older node must not
  * ignore, adds a constant here with the next version, and checks {@code Catalog.isEnabled}.
@@ -96,6 +97,9 @@ public enum ClusterFeature {
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;
 
+  /** A higher version refuses older clients, so only the operator raises a cluster to it. */
+  public static final int LAST_AUTOMATIC_VERSION = 4;
+
   /** The highest that a node supports. */
   public static final int LATEST_VERSION = 4;
 
@@ -103,6 +107,11 @@ public enum ClusterFeature {
 
   ClusterFeature(int version) {
     this.version = version;
+  }
+
+  /** See {@link NodeRequest.Hello#maxClusterVersion}. */
+  public static boolean acceptsClient(int clusterVersion, int clientMaxVersion) {
+    return clusterVersion <= Math.max(clientMaxVersion, LAST_AUTOMATIC_VERSION);
   }
 
   public int getVersion() {

@@ -1,5 +1,8 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.blob.BlobStager;
+import dev.pawl.control.blob.NodeBlobs;
+import dev.pawl.control.blob.StreamHosts;
 import dev.pawl.control.bootstrap.AddressProposals;
 import dev.pawl.control.bootstrap.ClusterBootstrap;
 import dev.pawl.control.bootstrap.VersionCheck;
@@ -9,6 +12,7 @@ import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.CopyAdoption;
 import dev.pawl.control.catalog.Mutation;
+import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TokenRow;
@@ -50,6 +54,7 @@ import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.values.ChangeId;
@@ -63,6 +68,7 @@ import dev.pawl.replication.StateMachine;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.SettledMembership;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,6 +93,8 @@ final class ControlLoop implements NodeLoop {
   private final IdentityStore identities;
   private final OverrideStore overrides;
   private final CatalogCopy catalogCopy;
+  private final StreamHosts hosts;
+  private final NodeBlobs blobs;
   private final CatalogFetcher fetcher;
   private final ClusterBootstrap clusterBootstrap;
   private final EpochFence fence;
@@ -100,6 +108,7 @@ final class ControlLoop implements NodeLoop {
   private final Reporter reporter;
   private @Nullable CatalogMachine machine;
   private @Nullable Leadership leadership;
+  private Catalog previousCatalog = Catalog.EMPTY;
   private long publishedVersion;
   private boolean isPublishedAsCurrent;
   private long membershipRevision;
@@ -142,6 +151,16 @@ final class ControlLoop implements NodeLoop {
             self, bootId, partitionLoops.getLoopCount(), resources.storage(), environment);
     overrides = new OverrideStore(resources.storage());
     catalogCopy = new CatalogCopy(self.id(), peers, timers, this::onCatalogChanged);
+    hosts = new StreamHosts(self.id());
+    blobs =
+        new NodeBlobs(
+            self.id(),
+            environment.getBlobChunkBytes(),
+            environment.openBlobStore(resources.executor()),
+            hosts,
+            catalogCopy,
+            peers,
+            timers);
     fetcher = new CatalogFetcher(self.id(), identities, catalogCopy, peers, timers);
     clusterBootstrap =
         new ClusterBootstrap(self.id(), identities, catalogCopy, host, peers, timers, random);
@@ -176,7 +195,9 @@ final class ControlLoop implements NodeLoop {
             resources.storage(),
             environment.getClock(),
             environment.hasQuarantinedData(),
-            settings.control().maxClusterVersion());
+            settings.control().maxClusterVersion(),
+            blobs::getStatus,
+            environment::listOldClients);
     clockService = new ClockService(identities, catalogCopy, peers, timers, environment.getClock());
     refusals =
         new RefusalNotifier(
@@ -191,6 +212,7 @@ final class ControlLoop implements NodeLoop {
             new AddressProposals(identities, clusterBootstrap),
             catalogCopy,
             new CatalogSource(catalogCopy, timers),
+            blobs,
             modules,
             timers,
             clusterBootstrap,
@@ -216,7 +238,8 @@ final class ControlLoop implements NodeLoop {
             resources.storage(),
             peers,
             timers,
-            environment.getCertificateFingerprint());
+            environment.getCertificateFingerprint(),
+            blobs::mayHoldBlobs);
     validator =
         new ModuleValidator(
             environment.getGuestRuntime(),
@@ -229,6 +252,7 @@ final class ControlLoop implements NodeLoop {
   void start() {
     clusterBootstrap.start();
     fetcher.start();
+    blobs.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
     reportRoutes.start();
     reporter.scheduleReport();
@@ -267,6 +291,10 @@ final class ControlLoop implements NodeLoop {
 
   CatalogCopy getCatalogCopy() {
     return catalogCopy;
+  }
+
+  NodeBlobs getBlobs() {
+    return blobs;
   }
 
   RefusalNotifier getRefusalNotifier() {
@@ -398,12 +426,12 @@ final class ControlLoop implements NodeLoop {
     VersionCheck.requireSupported(
         catalogCopy.getCatalog(), settings.spec().id(), settings.control().maxClusterVersion());
     overrides.onCatalog(catalogCopy.getCatalog());
+    updateCode(mutations);
     boolean hasNodeChanged = false;
     boolean hasRevokedToken = false;
     for (Mutation mutation : mutations) {
       switch (mutation.row()) {
-        case StreamRow stream ->
-            modules.updateStream(stream.definition().id(), catalogCopy.getCatalog());
+        case ClusterRow _ -> environment.onClusterVersionChanged();
         case TokenRow _ -> hasRevokedToken |= mutation.isDeletion();
         case NodeRow _ -> hasNodeChanged = true;
         default -> {}
@@ -416,6 +444,28 @@ final class ControlLoop implements NodeLoop {
     if (hasRevokedToken) {
       environment.onTokensRevoked();
     }
+  }
+
+  /** Makes the node's blobs and modules follow the streams that it hosts. */
+  private void updateCode(List<Mutation> mutations) {
+    Catalog catalog = catalogCopy.getCatalog();
+    boolean hasHostingChanged = hosts.update(catalog);
+    Predicate<StreamDefinition> isHosted = stream -> hosts.isHosted(catalog, stream);
+    modules.setCatalog(catalog);
+    if (hasHostingChanged) {
+      blobs.onHostingChanged();
+    }
+    for (Mutation mutation : mutations) {
+      if (mutation.row() instanceof StreamRow(StreamDefinition stream)) {
+        blobs.onStreamChanged(previousCatalog.findStreamRow(stream.id()));
+        blobs.onStreamChanged(catalog.findStreamRow(stream.id()));
+        modules.updateStream(stream.id(), isHosted);
+      }
+    }
+    if (hasHostingChanged) {
+      modules.updateHosting(isHosted);
+    }
+    previousCatalog = catalog;
   }
 
   /** Passes the turn's last version to the partition loops, and to the catalog's own group. */
@@ -522,7 +572,19 @@ final class ControlLoop implements NodeLoop {
       leadership =
           new Leadership(
               new CatalogService(
-                  writer, environment.getClock(), random, timers, peers, validator, probe),
+                  writer,
+                  environment.getClock(),
+                  random,
+                  timers,
+                  peers,
+                  validator,
+                  new BlobStager(
+                      settings.spec().id(),
+                      writer,
+                      blobs,
+                      peers,
+                      () -> getCatalogStatus().membership()),
+                  probe),
               new Controller(
                   writer,
                   settings.control(),

@@ -1,9 +1,6 @@
 package dev.pawl.server.core;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pawl.control.catalog.Catalog;
-import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.validation.ModuleValidator;
@@ -12,15 +9,18 @@ import dev.pawl.engine.directory.ModuleProvider;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
-import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestModule;
-import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -30,42 +30,50 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads the catalog's modules in the background: active versions in advance, and others when an
- * instance or a replay needs them. Thread-safe.
+ * The compiled modules of the streams that the node hosts. It loads active versions in advance
+ * while the pool has room, and any version when a caller needs it, for which it evicts others.
+ * Thread-safe.
  *
- * <p>The pool is charged for a version as soon as the catalog has it, with an estimate until it is
- * loaded, and decides which deploys are admitted. The cache also bounds what it holds by unloading,
- * since a node cannot refuse the catalog of a leader that has more memory.
+ * <p>The pool is charged for what cannot be evicted, and decides which deploys are admitted: every
+ * stream's definition and, before {@link ClusterFeature#BLOBS}, every version's code too.
  */
 final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleCache.class);
   private static final long PRELOAD_RETENTION_MILLIS = 30_000;
-  private static final ExecutionLevel[] LEVELS = ExecutionLevel.values();
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** After this, replicas count as warm although loads in advance continue. */
+  private static final long MAX_WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A load that a caller waits for queues behind at most this many others. */
+  private static final int MAX_ADVANCE_LOAD_COUNT = 8;
 
   /** Compiled code takes up to about this multiple of a compiler's binary. */
   private static final int CODE_EXPANSION_FACTOR = 4;
 
-  /** The cache may exceed the pool's capacity by that capacity divided by this. */
+  /** Loads on demand may exceed the pool's capacity by that capacity divided by this. */
   private static final int ON_DEMAND_DIVISOR = 4;
+
+  /** An eviction frees this fraction of the capacity, since each makes loops drop their caches. */
+  private static final int EVICTION_DIVISOR = 16;
 
   /** A module that tenants share is charged to the first. */
   private static final class Slot {
     final CodeId code;
     final int tenantId;
-
-    /** The catalog's arrays replace a request's equal ones, so that the node keeps one copy. */
-    volatile byte[] wasm;
-
-    volatile byte[] config;
-    final Set<Integer> userTenantIds = new HashSet<>();
+    final int wasmBytes;
+    final int configBytes;
+    final Set<Integer> userTenantIds = HashSet.newHashSet(1);
 
     /** This binary with the configurations that rebuilds have asked for, while it is active. */
     final Map<CodeId, Reference> variantsByCode = new HashMap<>(0);
@@ -78,21 +86,26 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
 
     long chargedBytes;
     volatile @Nullable GuestModule module;
+
+    /** The eviction count when a caller last asked for it, or -1. */
+    volatile long lastUse = -1;
+
     @Nullable CompletableFuture<@Nullable Void> loadEnd;
+    @Nullable Long readFailureNanos;
     boolean isRequested;
     boolean isVariant;
     @Nullable InvalidModuleException loadError;
 
-    Slot(CodeId code, int tenantId, byte[] wasm, byte[] config, int imageBytes) {
+    Slot(CodeId code, int tenantId, int wasmBytes, int configBytes, int imageBytes) {
       this.code = code;
       this.tenantId = tenantId;
-      this.wasm = wasm;
-      this.config = config;
-      loadedBytes = (long) CODE_EXPANSION_FACTOR * wasm.length + imageBytes;
+      this.wasmBytes = wasmBytes;
+      this.configBytes = configBytes;
+      loadedBytes = (long) CODE_EXPANSION_FACTOR * wasmBytes + imageBytes;
     }
 
     int getSourceBytes() {
-      return wasm.length + config.length;
+      return wasmBytes + configBytes;
     }
   }
 
@@ -100,9 +113,10 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
 
   private record Reference(Slot slot, boolean isActive) {}
 
-  private final GuestRuntime runtime;
   private final Pool pool;
-  private final TenantExecutor backgroundExecutor;
+  private final ModuleLoader loader;
+  private final Clock clock;
+  private final BooleanSupplier isFetchingBlobs;
   private final Map<CodeId, Slot> slotsByCode = new ConcurrentHashMap<>();
   private final Map<Integer, List<Reference>> referencesByStreamId = new HashMap<>();
   private final Map<Integer, Charge> definitionChargesByStreamId = new HashMap<>();
@@ -111,22 +125,34 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   /** In the order of their loads. */
   private final SequencedSet<Slot> loadedSlots = new LinkedHashSet<>();
 
+  private final SequencedSet<Slot> advanceQueue = new LinkedHashSet<>();
   private final AtomicInteger advanceLoadCount = new AtomicInteger();
   private final AtomicLong evictionCount = new AtomicLong();
-  private final AtomicLong sourceBytes = new AtomicLong();
-  private final AtomicLong loadedBytes = new AtomicLong();
+  private final AtomicLong hostingChangeCount = new AtomicLong();
 
-  ModuleCache(GuestRuntime runtime, Pool pool, TenantExecutor backgroundExecutor) {
+  /** The definitions, and the binaries and configurations that are rows of the catalog. */
+  private final AtomicLong catalogBytes = new AtomicLong();
+
+  private final AtomicLong loadedBytes = new AtomicLong();
+  private volatile long warmUpEndNanos;
+  private Catalog catalog = Catalog.EMPTY;
+
+  ModuleCache(Pool pool, ModuleLoader loader, Clock clock, BooleanSupplier isFetchingBlobs) {
     this.pool = pool;
-    this.runtime = runtime;
-    this.backgroundExecutor = backgroundExecutor;
+    this.loader = loader;
+    this.clock = clock;
+    this.isFetchingBlobs = isFetchingBlobs;
   }
 
   @Override
   public @Nullable GuestModule findModule(CodeId code) {
-    Slot slot = slotsByCode.get(code);
-    GuestModule module = slot == null ? null : slot.module;
-    if (slot != null && module == null) {
+    Slot slot = findSlot(code);
+    if (slot == null) {
+      return null;
+    }
+    slot.lastUse = evictionCount.get();
+    GuestModule module = slot.module;
+    if (module == null) {
       requestLoad(slot);
     }
     return module;
@@ -135,13 +161,14 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   @Override
   public synchronized @Nullable GuestModule findModuleWithConfig(CodeId code, CodeId configSource)
       throws InvalidModuleException {
-    Slot base = slotsByCode.get(code);
-    Slot source = slotsByCode.get(configSource);
+    Slot base = findSlot(code);
+    Slot source = findSlot(configSource);
     if (base == null || base.activeReferenceCount == 0 || source == null) {
       return null; // The caller has yet to see a newer catalog.
     }
     CodeId variantCode = code.withConfigOf(configSource);
-    Slot variant = getOrCreateSlot(base.tenantId, variantCode, base.wasm, source.config, 0);
+    Slot variant =
+        getOrCreateSlot(base.tenantId, variantCode, base.wasmBytes, source.configBytes, 0);
     variant.isVariant |= variant.referenceCount == 0;
     base.variantsByCode.computeIfAbsent(
         variantCode, _ -> addReference(variant, /* isActive= */ false));
@@ -168,7 +195,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   public synchronized Runnable reserveModule(
       int tenantId, CodeId code, ModuleValidator.Source source, GuestModule module) {
     requireRoom(tenantId, source.getSizeBytes() + module.getLoadedBytes());
-    Slot slot = getOrCreateSlot(tenantId, code, source.wasm(), source.config(), 0);
+    Slot slot = getOrCreateSlot(tenantId, code, source.wasm().length, source.config().length, 0);
     Reference reference = addReference(slot, /* isActive= */ true);
     storeModule(slot, module);
     return () -> release(reference);
@@ -178,7 +205,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   public synchronized void requireRoom(int tenantId, long sizeBytes) {
     Failure refusal = pool.acquireOrRefuse(tenantId, sizeBytes);
     if (refusal != null) {
-      throw isLoading()
+      throw advanceLoadCount.get() > 0
           ? new PawlException(
               ErrorCode.UNAVAILABLE, refusal.message() + ", while modules are still being loaded")
           : new PawlException(
@@ -189,12 +216,13 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   }
 
   TenantExecutor getExecutor() {
-    return backgroundExecutor;
+    return loader.getExecutor();
   }
 
   @Override
   public boolean isLoading() {
-    return advanceLoadCount.get() > 0;
+    return isFetchingBlobs.getAsBoolean()
+        || (advanceLoadCount.get() > 0 && clock.getMonotonicNanos() - warmUpEndNanos < 0);
   }
 
   @Override
@@ -202,44 +230,53 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     return evictionCount.get();
   }
 
-  /** Returns the size of all binaries and configurations, and of the modules that are loaded. */
-  long getResidentBytes() {
-    return sourceBytes.get() + loadedBytes.get();
+  @Override
+  public long getHostingChangeCount() {
+    return hostingChangeCount.get();
   }
 
-  /** Retains the versions that a stream has in {@code catalog}, and drops its others. */
-  synchronized void updateStream(int streamId, Catalog catalog) {
-    List<Reference> previous = referencesByStreamId.remove(streamId);
-    StreamRow stream = catalog.findStreamRow(streamId);
+  /** Returns the size of the modules that are loaded, and of their rows in the catalog. */
+  long getResidentBytes() {
+    return catalogBytes.get() + loadedBytes.get();
+  }
+
+  /** Takes the next catalog, before {@link #updateStream} is called for what has changed. */
+  synchronized void setCatalog(Catalog next) {
+    boolean hadCodeInCatalog = hasCodeInCatalog();
+    catalog = next;
+    if (hadCodeInCatalog != hasCodeInCatalog()) {
+      for (Slot slot : slotsByCode.values()) {
+        catalogBytes.addAndGet(hadCodeInCatalog ? -slot.getSourceBytes() : slot.getSourceBytes());
+        updateCharge(slot);
+      }
+    }
+  }
+
+  /** Retains the versions that a hosted stream has in the catalog, and drops its others. */
+  synchronized void updateStream(int streamId, Predicate<StreamDefinition> isHosted) {
+    StreamDefinition stream = catalog.findStream(streamId);
     Charge previousCharge = definitionChargesByStreamId.remove(streamId);
     if (previousCharge != null) {
       chargeDefinition(previousCharge.tenantId(), -previousCharge.sizeBytes());
     }
     if (stream != null) {
-      int tenantId = stream.definition().tenantId();
-      long definitionBytes = ModuleValidator.estimateDefinitionBytes(stream.definition());
-      definitionChargesByStreamId.put(streamId, new Charge(tenantId, definitionBytes));
-      chargeDefinition(tenantId, definitionBytes);
-      List<Reference> references = new ArrayList<>();
-      for (ModuleDefinition module : stream.definition().modules()) {
-        for (ModuleDefinition.Version version : module.versions()) {
-          if (!version.isExpired()) {
-            CodeId code = version.getCodeId();
-            byte[] wasm = requireNonNull(catalog.findBinary(code.sha256())).wasm();
-            byte[] config = catalog.getConfig(code);
-            Slot slot = getOrCreateSlot(tenantId, code, wasm, config, version.imageBytes());
-            slot.wasm = wasm;
-            slot.config = config;
-            references.add(addReference(slot, module.isActive(version)));
-          }
-        }
+      long definitionBytes = ModuleValidator.estimateDefinitionBytes(stream);
+      definitionChargesByStreamId.put(streamId, new Charge(stream.tenantId(), definitionBytes));
+      chargeDefinition(stream.tenantId(), definitionBytes);
+    }
+    setReferences(streamId, stream != null && isHosted.test(stream) ? stream : null);
+  }
+
+  /** Like {@link #updateStream}, for the streams that the node has begun or ceased to host. */
+  synchronized void updateHosting(Predicate<StreamDefinition> isHosted) {
+    for (StreamRow row : catalog.getStreams()) {
+      StreamDefinition stream = row.definition();
+      boolean wasHosted = referencesByStreamId.containsKey(stream.id());
+      if (wasHosted != isHosted.test(stream)) {
+        setReferences(stream.id(), wasHosted ? null : stream);
       }
-      referencesByStreamId.put(streamId, references);
-      references.stream().filter(Reference::isActive).forEach(it -> loadInAdvance(it.slot()));
     }
-    if (previous != null) {
-      previous.forEach(this::release);
-    }
+    hostingChangeCount.incrementAndGet();
   }
 
   /**
@@ -247,19 +284,25 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
    *
    * @param onEnd may run on any thread
    */
-  synchronized void preload(PreloadModule request, Catalog catalog, Timers timers, Runnable onEnd) {
+  synchronized void preload(PreloadModule request, Timers timers, Runnable onEnd) {
     CodeId code = request.code();
-    BinaryRow binary = catalog.findBinary(code.sha256());
-    if (binary == null) {
-      throw new PawlException(ErrorCode.UNAVAILABLE, "this node lacks binary " + code.sha256());
-    }
+    Version deployed =
+        catalog
+            .findStreamsNaming(code.sha256())
+            .flatMap(stream -> new StreamRow(stream).getVersions().stream())
+            .filter(version -> version.sha256().equals(code.sha256()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new PawlException(
+                        ErrorCode.UNAVAILABLE, "this node lacks binary " + code.sha256()));
     int tenantId = request.tenantId();
-    Slot slot = getOrCreateSlot(tenantId, code, binary.wasm(), request.config(), 0);
+    Slot slot = getOrCreateSlot(tenantId, code, deployed.sizeBytes(), request.config().length, 0);
     Reference previous = preloadsByTenantId.put(tenantId, addReference(slot, /* isActive= */ true));
     if (previous != null) {
       release(previous);
     }
-    loadInAdvance(slot);
+    var _ = startLoad(slot, request.config());
     if (slot.loadEnd == null) {
       onEnd.run();
     } else {
@@ -268,9 +311,64 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     timers.schedule(PRELOAD_RETENTION_MILLIS, () -> endPreload(tenantId, code));
   }
 
+  private boolean hasCodeInCatalog() {
+    return !catalog.isEnabled(ClusterFeature.BLOBS);
+  }
+
+  private @Nullable Slot findSlot(CodeId code) {
+    Slot slot = slotsByCode.get(code);
+    return slot != null ? slot : retainUnhostedCode(code);
+  }
+
+  /** After an accepted loss, a node may lead a partition that the catalog places elsewhere. */
+  private synchronized @Nullable Slot retainUnhostedCode(CodeId code) {
+    catalog
+        .findStreamsNaming(code.sha256())
+        .filter(stream -> !referencesByStreamId.containsKey(stream.id()))
+        .filter(
+            stream ->
+                new StreamRow(stream)
+                    .getVersions().stream().anyMatch(version -> version.getCodeId().equals(code)))
+        .findFirst()
+        .ifPresent(stream -> setReferences(stream.id(), stream));
+    return slotsByCode.get(code);
+  }
+
+  private void setReferences(int streamId, @Nullable StreamDefinition stream) {
+    List<Reference> previous = referencesByStreamId.remove(streamId);
+    if (stream != null) {
+      List<Reference> references = new ArrayList<>(1);
+      for (ModuleDefinition module : stream.modules()) {
+        for (Version version : module.versions()) {
+          if (!version.isExpired()) {
+            Slot slot =
+                getOrCreateSlot(
+                    stream.tenantId(),
+                    version.getCodeId(),
+                    version.sizeBytes(),
+                    version.configBytes(),
+                    version.imageBytes());
+            references.add(addReference(slot, module.isActive(version)));
+            if (module.isActive(version) && slot.module == null) {
+              advanceQueue.add(slot);
+            }
+          }
+        }
+      }
+      referencesByStreamId.put(streamId, references);
+    }
+    if (previous != null) {
+      previous.forEach(this::release);
+    }
+    if (advanceLoadCount.get() == 0) {
+      warmUpEndNanos = clock.getMonotonicNanos() + MAX_WARM_UP_NANOS;
+    }
+    startAdvanceLoads();
+  }
+
   private void chargeDefinition(int tenantId, long sizeBytes) {
     pool.charge(tenantId, sizeBytes);
-    sourceBytes.addAndGet(sizeBytes);
+    catalogBytes.addAndGet(sizeBytes);
   }
 
   private synchronized void endPreload(int tenantId, CodeId code) {
@@ -282,16 +380,17 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   }
 
   private Slot getOrCreateSlot(
-      int tenantId, CodeId code, byte[] wasm, byte[] config, int imageBytes) {
+      int tenantId, CodeId code, int wasmBytes, int configBytes, int imageBytes) {
     Slot slot =
-        slotsByCode.computeIfAbsent(code, _ -> new Slot(code, tenantId, wasm, config, imageBytes));
+        slotsByCode.computeIfAbsent(
+            code, _ -> new Slot(code, tenantId, wasmBytes, configBytes, imageBytes));
     slot.userTenantIds.add(tenantId);
     return slot;
   }
 
   private Reference addReference(Slot slot, boolean isActive) {
-    if (slot.referenceCount++ == 0) {
-      sourceBytes.addAndGet(slot.getSourceBytes());
+    if (slot.referenceCount++ == 0 && hasCodeInCatalog()) {
+      catalogBytes.addAndGet(slot.getSourceBytes());
     }
     slot.activeReferenceCount += isActive ? 1 : 0;
     updateCharge(slot);
@@ -302,21 +401,23 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     Slot slot = reference.slot();
     if (reference.isActive() && --slot.activeReferenceCount == 0) {
       unload(slot);
+      advanceQueue.remove(slot);
       slot.variantsByCode.values().forEach(this::release);
       slot.variantsByCode.clear();
     }
     if (--slot.referenceCount == 0) {
       unload(slot);
       slotsByCode.remove(slot.code);
-      sourceBytes.addAndGet(-slot.getSourceBytes());
+      catalogBytes.addAndGet(hasCodeInCatalog() ? -slot.getSourceBytes() : 0);
     }
     updateCharge(slot);
   }
 
   private void updateCharge(Slot slot) {
     long sizeBytes =
-        (slot.referenceCount > 0 ? slot.getSourceBytes() : 0)
-            + (slot.activeReferenceCount > 0 ? slot.loadedBytes : 0);
+        hasCodeInCatalog() && slot.referenceCount > 0
+            ? slot.getSourceBytes() + (slot.activeReferenceCount > 0 ? slot.loadedBytes : 0)
+            : 0;
     pool.charge(slot.tenantId, sizeBytes - slot.chargedBytes);
     slot.chargedBytes = sizeBytes;
   }
@@ -324,75 +425,81 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private synchronized void requestLoad(Slot slot) {
     if (slot.module == null) {
       slot.isRequested = true;
-      var _ = startLoad(slot);
+      var _ = startLoad(slot, null);
     }
   }
 
-  private void loadInAdvance(Slot slot) {
-    CompletableFuture<@Nullable Void> loadEnd = startLoad(slot);
-    if (loadEnd != null) {
-      advanceLoadCount.incrementAndGet();
-      var _ = loadEnd.thenRun(advanceLoadCount::decrementAndGet);
+  private void startAdvanceLoads() {
+    while (!advanceQueue.isEmpty() && advanceLoadCount.get() < MAX_ADVANCE_LOAD_COUNT) {
+      Slot slot = advanceQueue.removeFirst();
+      CompletableFuture<@Nullable Void> loadEnd =
+          getResidentBytes() < pool.getCapacity() ? startLoad(slot, null) : null;
+      if (loadEnd != null) {
+        advanceLoadCount.incrementAndGet();
+        var _ = loadEnd.thenRun(this::endAdvanceLoad);
+      }
     }
   }
 
-  /** Returns null if the slot needs no further load. */
-  private @Nullable CompletableFuture<@Nullable Void> startLoad(Slot slot) {
-    if (slot.module != null || slot.loadEnd != null || slot.loadError != null) {
+  private synchronized void endAdvanceLoad() {
+    advanceLoadCount.decrementAndGet();
+    startAdvanceLoads();
+  }
+
+  /** Returns null if the slot needs no further load, or must wait for one. */
+  private @Nullable CompletableFuture<@Nullable Void> startLoad(
+      Slot slot, byte @Nullable [] config) {
+    if (slot.module != null
+        || slot.loadEnd != null
+        || slot.loadError != null
+        || (slot.readFailureNanos != null
+            && clock.getMonotonicNanos() - slot.readFailureNanos < RETRY_DELAY_NANOS)) {
       return null;
     }
     CompletableFuture<@Nullable Void> loadEnd = new CompletableFuture<>();
     slot.loadEnd = loadEnd;
-    backgroundExecutor.execute(
-        slot.tenantId,
-        () -> {
-          load(slot);
-          loadEnd.complete(null);
-        });
+    loader.submit(
+        new ModuleLoader.Load(
+            slot.tenantId,
+            slot.code,
+            slot.getSourceBytes(),
+            config,
+            () -> isNeeded(slot),
+            (module, error) -> {
+              endLoad(slot, module, error);
+              loadEnd.complete(null);
+            }));
     return loadEnd;
   }
 
-  private void load(Slot slot) {
-    synchronized (this) {
-      if (!isNeeded(slot)) {
-        slot.loadEnd = null;
-        return;
-      }
-    }
-    GuestModule module = null;
-    InvalidModuleException error = null;
-    try {
-      module = runtime.load(slot.wasm, LEVELS[slot.code.executionLevel()], slot.config);
-    } catch (InvalidModuleException e) {
-      error = e;
-    }
-    synchronized (this) {
-      slot.loadEnd = null;
-      slot.loadError = error;
-      if (module != null) {
-        storeModule(slot, module);
-      } else if (!slot.isVariant) {
-        LOG.error("This build refuses deployed module {}, so its messages wait", slot.code, error);
-      }
+  private synchronized void endLoad(
+      Slot slot, @Nullable GuestModule module, @Nullable InvalidModuleException error) {
+    slot.loadEnd = null;
+    slot.loadError = error;
+    if (module != null) {
+      storeModule(slot, module);
+    } else if (error == null && isNeeded(slot)) {
+      slot.readFailureNanos = clock.getMonotonicNanos();
+    } else if (error != null && !slot.isVariant) {
+      LOG.error("This build refuses deployed module {}, so its messages wait", slot.code, error);
     }
   }
 
-  private static boolean isNeeded(Slot slot) {
+  private synchronized boolean isNeeded(Slot slot) {
     return slot.module == null
         && slot.referenceCount > 0
         && (slot.activeReferenceCount > 0 || slot.isRequested);
   }
 
-  /** A module that a caller waits for always stays. Another stays if it evicts no active one. */
+  /** A module that a caller waits for always stays. Another stays only if it evicts none. */
   private void storeModule(Slot slot, GuestModule module) {
     if (!isNeeded(slot)) {
       return;
     }
     slot.loadedBytes = module.getLoadedBytes();
     updateCharge(slot);
-    evictUntilFits(slot.loadedBytes, other -> other.activeReferenceCount == 0);
-    if (slot.isRequested && pool.getUsedAmount() > pool.getCapacity()) {
-      evictUntilFits(slot.loadedBytes, _ -> true);
+    if (slot.isRequested && !hasRoom(slot.loadedBytes)) {
+      evictUntilFits(slot.loadedBytes + pool.getCapacity() / EVICTION_DIVISOR);
     }
     if (slot.isRequested || hasRoom(slot.loadedBytes)) {
       slot.isRequested = false;
@@ -402,20 +509,37 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     }
   }
 
-  private void evictUntilFits(long sizeBytes, Predicate<Slot> isEvictable) {
-    if (hasRoom(sizeBytes)) {
-      return;
-    }
-    for (Slot slot : loadedSlots.stream().filter(isEvictable).toList()) {
+  /**
+   * Takes first the replaced versions that nobody has used since the last eviction, then those of
+   * tenants that hold over a quarter of the cache, and then the least recently used.
+   */
+  private void evictUntilFits(long sizeBytes) {
+    record Candidate(Slot slot, long lastUse) {}
+    long currentUse = evictionCount.get();
+    Map<Integer, Long> bytesByTenantId = new HashMap<>();
+    loadedSlots.forEach(slot -> bytesByTenantId.merge(slot.tenantId, slot.loadedBytes, Long::sum));
+    long shareBytes = loadedBytes.get() / 4;
+    List<Candidate> candidates =
+        loadedSlots.stream()
+            .map(slot -> new Candidate(slot, slot.lastUse))
+            .sorted(
+                Comparator.comparing(
+                        (Candidate it) ->
+                            it.slot().activeReferenceCount > 0 || it.lastUse() == currentUse)
+                    .thenComparing(
+                        it -> bytesByTenantId.getOrDefault(it.slot().tenantId, 0L) <= shareBytes)
+                    .thenComparingLong(Candidate::lastUse))
+            .toList();
+    for (Candidate candidate : candidates) {
       if (!hasRoom(sizeBytes)) {
-        unload(slot);
-        evictionCount.incrementAndGet();
+        unload(candidate.slot());
       }
     }
+    evictionCount.incrementAndGet();
   }
 
   private boolean hasRoom(long sizeBytes) {
-    long freeBytes = Math.max(0, pool.getCapacity() - sourceBytes.get());
+    long freeBytes = Math.max(0, pool.getCapacity() - catalogBytes.get());
     return loadedBytes.get() + sizeBytes - freeBytes <= pool.getCapacity() / ON_DEMAND_DIVISOR;
   }
 

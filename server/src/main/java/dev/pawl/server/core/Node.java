@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,9 +68,14 @@ public final class Node {
     GuestRuntime runtime = environment.getGuestRuntime();
     modules =
         new ModuleCache(
-            runtime,
             environment.getModulePool(),
-            new TenantExecutor(environment.getBackgroundExecutor(), clock));
+            new ModuleLoader(
+                runtime,
+                this::readBinary,
+                loops.getFirst().executor(),
+                new TenantExecutor(environment.getBackgroundExecutor(), clock)),
+            clock,
+            this::isFetchingBlobs);
     id = settings.spec().id();
     EngineConfig engineConfig =
         environment.createEngineConfig(
@@ -155,6 +161,16 @@ public final class Node {
 
   private CatalogCopy getCatalogCopy() {
     return controlLoop.getCatalogCopy();
+  }
+
+  private void readBinary(String sha256, Consumer<byte @Nullable []> onRead) {
+    controlLoop
+        .getBlobs()
+        .read(getCatalog(), sha256, bytes -> onRead.accept(bytes), _ -> onRead.accept(null));
+  }
+
+  private boolean isFetchingBlobs() {
+    return controlLoop.getBlobs().isFetching();
   }
 
   EpochFence getFence() {

@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.control.node.PeerDirectory;
 import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
@@ -7,6 +8,7 @@ import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.node.Pool;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.storage.blob.BlobStore;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -24,6 +26,24 @@ public interface NodeEnvironment extends PeerDirectory {
 
   /** Returns the executor that validates and compiles modules off the loops. */
   Executor getBackgroundExecutor();
+
+  /**
+   * Opens the node's blobs for loop 0. It is called once, before the loops start, and may block.
+   */
+  BlobStore openBlobStore(Executor loop);
+
+  /** Returns the size of the chunks in which the node reads blobs from its peers. */
+  default int getBlobChunkBytes() {
+    return NodeBlobs.DEFAULT_CHUNK_BYTES;
+  }
+
+  /** Describes a few of the connected clients that the latest cluster version refuses. */
+  default List<String> listOldClients() {
+    return List.of();
+  }
+
+  /** Requires that every client that the cluster's version refuses be closed. Called on loop 0. */
+  default void onClusterVersionChanged() {}
 
   /** Returns the pool of binaries and compiled code. A simulated node has no such bound. */
   default Pool getModulePool() {

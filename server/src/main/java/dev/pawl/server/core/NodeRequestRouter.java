@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.control.bootstrap.AddressProposals;
 import dev.pawl.control.bootstrap.ClusterBootstrap;
 import dev.pawl.control.node.CatalogCopy;
@@ -18,6 +19,7 @@ import dev.pawl.protocol.NodeRequest.AcceptClockJump;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.NodeRequest.AwaitCatalog;
+import dev.pawl.protocol.NodeRequest.ConfirmBlobs;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetMachineCounters;
@@ -31,9 +33,11 @@ import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
+import dev.pawl.protocol.NodeRequest.ReadBlob;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import dev.pawl.protocol.NodeRequest.ReportRefusal;
+import dev.pawl.protocol.NodeRequest.StoreBlobs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
@@ -45,6 +49,7 @@ final class NodeRequestRouter {
   private final AddressProposals addressProposals;
   private final CatalogCopy catalogCopy;
   private final CatalogSource catalogSource;
+  private final NodeBlobs blobs;
   private final ModuleCache modules;
   private final Timers timers;
   private final ClusterBootstrap clusterBootstrap;
@@ -63,6 +68,7 @@ final class NodeRequestRouter {
       AddressProposals addressProposals,
       CatalogCopy catalogCopy,
       CatalogSource catalogSource,
+      NodeBlobs blobs,
       ModuleCache modules,
       Timers timers,
       ClusterBootstrap clusterBootstrap,
@@ -77,6 +83,7 @@ final class NodeRequestRouter {
     this.addressProposals = addressProposals;
     this.catalogCopy = catalogCopy;
     this.catalogSource = catalogSource;
+    this.blobs = blobs;
     this.modules = modules;
     this.timers = timers;
     this.clusterBootstrap = clusterBootstrap;
@@ -91,6 +98,9 @@ final class NodeRequestRouter {
     if (request instanceof AwaitCatalog
         || request instanceof ReadCatalog
         || request instanceof ReadCatalogBinary
+        || request instanceof ReadBlob
+        || request instanceof StoreBlobs
+        || request instanceof ConfirmBlobs
         || request instanceof AcceptClockJump
         || request instanceof HoldTimers
         || request instanceof PreloadModule) {
@@ -132,9 +142,11 @@ final class NodeRequestRouter {
       case AwaitCatalog(long version) -> catalogSource.awaitCatalog(responder, version);
       case ReadCatalog read -> responder.reply(catalogSource.readCatalog(read));
       case ReadCatalogBinary read -> responder.reply(catalogSource.readBinary(read));
+      case ReadBlob read -> blobs.serveChunk(responder, read);
+      case StoreBlobs store -> blobs.storeBlobs(responder, store);
+      case ConfirmBlobs confirm -> responder.reply(blobs.confirmBlobs(confirm));
       case PreloadModule preload ->
-          modules.preload(
-              preload, catalogCopy.getCatalog(), timers, () -> responder.reply(new Done()));
+          modules.preload(preload, timers, () -> responder.reply(new Done()));
       case InitCluster init -> clusterBootstrap.onInit(responder, init);
       case AcceptTime _ -> runIfTokenIsCurrent(responder, () -> clockService.acceptTime(responder));
       case AcceptClockJump _ -> {

@@ -208,6 +208,12 @@ final class Api {
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("POST", "/v1/cluster/accept-time", bindClient(ClusterEndpoints::acceptTime))
                 .allowRepeat(),
+            Route.of(
+                    "POST",
+                    "/v1/cluster/upgrade",
+                    bindClient(ClusterEndpoints::upgradeCluster),
+                    "disconnect_old_clients")
+                .allowRepeat(),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
             Route.of("POST", "/v1/change-ids", bindAdmin(this::createChangeId)).allowRepeat(),

@@ -3,6 +3,7 @@ package dev.pawl.server.http;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetTraffic;
@@ -54,6 +55,20 @@ final class ClusterEndpoints {
   static void acceptTime(Exchange exchange, TokenClient client) throws IOException {
     ObjectNode body = Responses.createObject();
     client.getClient().getAdmin().acceptTime().forEach(body.putArray("node_ids")::add);
+    exchange.respond(Responses.createJson(body));
+  }
+
+  static void upgradeCluster(Exchange exchange, TokenClient client) throws IOException {
+    ClusterUpgraded result =
+        client
+            .getClient()
+            .getAdmin()
+            .upgradeCluster(exchange.getBooleanParameter("disconnect_old_clients", false));
+    ObjectNode body =
+        Responses.createObject()
+            .put("previous_version", result.previousVersion())
+            .put("cluster_version", result.version());
+    result.disconnectedClients().forEach(body.putArray("disconnected_clients")::add);
     exchange.respond(Responses.createJson(body));
   }
 

@@ -24,6 +24,7 @@ import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Authentication;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -172,6 +173,24 @@ final class ClientConnection implements ClientSession, Connection.Listener {
       isOpen = false;
       channel.eventLoop().execute(this::closeIfAnswered);
     }
+  }
+
+  /** Any thread may call it. */
+  void closeAsOutdated() {
+    isOpen = false;
+    channel
+        .eventLoop()
+        .execute(() -> connection.abort("the cluster's version refuses the client's release"));
+  }
+
+  String describeClient() {
+    String tokenId = findTokenId();
+    return "%s with %s"
+        .formatted(
+            channel.remoteAddress() instanceof InetSocketAddress address
+                ? address.getHostString()
+                : "an unknown host",
+            tokenId == null ? "the operator-token" : "token " + tokenId);
   }
 
   /** Charges a frame before it is allocated, or pauses the connection. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public interface FrameHandler {
   long getClusterId();
 
+  int getClusterVersion();
+
   List<Incarnation> getIncarnations();
 
   /** Returns those of the certificates that a node, even a removed one, has last reported. */

@@ -9,6 +9,7 @@ import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.core.Authentication;
 import dev.pawl.server.transport.PeerGreeting.Side;
@@ -108,6 +109,16 @@ final class InboundHandshake implements Connection.Listener {
       return;
     }
     passOnEpoch(hello.epoch());
+    int clusterVersion = transport.getHandler().getClusterVersion();
+    if (!ClusterFeature.acceptsClient(clusterVersion, hello.maxClusterVersion())) {
+      refuseClient(
+          requestId,
+          new PawlException(
+              ErrorCode.INVALID_ARGUMENT,
+              "the cluster has version %d, which refuses clients of this release; upgrade the client to the nodes' release"
+                  .formatted(clusterVersion)));
+      return;
+    }
     nextStep = _ -> connection.abort("a frame arrived before the reply to Hello");
     var _ =
         transport
@@ -116,7 +127,7 @@ final class InboundHandshake implements Connection.Listener {
             .whenCompleteAsync(
                 (authentication, error) -> {
                   if (authentication != null) {
-                    acceptClient(requestId, authentication);
+                    acceptClient(requestId, authentication, hello.maxClusterVersion());
                   } else {
                     refuseClient(requestId, requireNonNull(error));
                   }
@@ -124,7 +135,7 @@ final class InboundHandshake implements Connection.Listener {
                 connection.getChannel().eventLoop());
   }
 
-  private void acceptClient(long requestId, Authentication authentication) {
+  private void acceptClient(long requestId, Authentication authentication, int maxClusterVersion) {
     if (connection.getChannel().isActive()) {
       Failure refusal =
           transport
@@ -144,7 +155,7 @@ final class InboundHandshake implements Connection.Listener {
               transport.findSignedEpoch(),
               transport.getHandler().getIncarnations());
       connection.writeHandshakeFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, welcome));
-      transport.acceptClient(authentication, connection, welcome.incarnations());
+      transport.acceptClient(authentication, connection, welcome.incarnations(), maxClusterVersion);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.pawl.server.transport;
 
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.replication.transport.PeerTransport;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** A node's port, on which clients and peers connect, and its connections to peers. Thread-safe. */
 public final class Transport implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final int MAX_LISTED_CLIENT_COUNT = 20;
   private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A full frame plus the largest log entry, 64 MiB, with room to spare. */
@@ -52,6 +54,7 @@ public final class Transport implements AutoCloseable {
   private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
 
   private final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
+  private final Set<ClientConnection> oldClients = ConcurrentHashMap.newKeySet();
   private volatile @Nullable FrameHandler handler;
   private volatile boolean isClosed;
   private volatile List<SignedEpoch> epochsOfReplacedSecrets = List.of();
@@ -126,6 +129,22 @@ public final class Transport implements AutoCloseable {
 
   public void closeRevokedSessions() {
     clients.forEach(ClientConnection::closeIfRevoked);
+  }
+
+  /** Returns the host and the token of a few clients that the latest cluster version refuses. */
+  public List<String> listOldClients() {
+    return oldClients.stream()
+        .map(ClientConnection::describeClient)
+        .distinct()
+        .limit(MAX_LISTED_CLIENT_COUNT)
+        .toList();
+  }
+
+  /** Closes those clients, if the cluster has that version. */
+  public void closeOldClients() {
+    if (getHandler().getClusterVersion() == ClusterFeature.LATEST_VERSION) {
+      oldClients.forEach(ClientConnection::closeAsOutdated);
+    }
   }
 
   /** Closes every connection. The loops must not send afterwards. */
@@ -223,17 +242,25 @@ public final class Transport implements AutoCloseable {
   }
 
   void acceptClient(
-      Authentication authentication, Connection connection, List<Incarnation> incarnations) {
+      Authentication authentication,
+      Connection connection,
+      List<Incarnation> incarnations,
+      int maxClusterVersion) {
     removeHandshake(connection);
     ClientConnection client = new ClientConnection(this, connection, authentication, incarnations);
     connection.getReader().expectClientFrames(Limits.MAX_CLIENT_FRAME_BYTES, client::tryAdmitFrame);
     connection.completeHandshake(client);
     clients.add(client);
     client.closeIfRevoked();
+    if (!ClusterFeature.acceptsClient(ClusterFeature.LATEST_VERSION, maxClusterVersion)) {
+      oldClients.add(client);
+      closeOldClients();
+    }
   }
 
   void removeClient(ClientConnection client) {
     clients.remove(client);
+    oldClients.remove(client);
   }
 
   /**

@@ -351,6 +351,26 @@ paths:
           content:
             application/json: { schema: { type: object, required: [node_ids], properties: { node_ids: { type: array, items: { type: integer } } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/cluster/upgrade:
+    post:
+      operationId: upgradeCluster
+      x-commands: [cluster upgrade]
+      summary: Raises the cluster version to the latest, which refuses Java clients and commands of earlier releases. It needs every node and a cluster-wide admin token, and cannot be undone.
+      parameters:
+        - { name: disconnect_old_clients, in: query, schema: { type: boolean }, description: "Proceeds although such a client is connected. Otherwise the refusal names it." }
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [previous_version, cluster_version, disconnected_clients]
+                properties:
+                  previous_version: { type: integer }
+                  cluster_version: { type: integer }
+                  disconnected_clients: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/traffic:
     get:
       operationId: measureTraffic

@@ -5,21 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Mutation;
-import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.validation.TenantExecutor;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.GuestModule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ModuleCacheTest {
@@ -28,11 +34,22 @@ class ModuleCacheTest {
 
   private final Pool pool = new Pool("module_bytes", POOL_BYTES);
   private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+  private final EventQueue clock = new EventQueue();
+  private final Map<String, byte[]> binariesByHash = new HashMap<>();
   private final ModuleCache cache =
       new ModuleCache(
-          new WasmRuntime(), pool, new TenantExecutor(backgroundTasks::add, new EventQueue()));
+          pool,
+          new ModuleLoader(
+              new WasmRuntime(),
+              this::readBinary,
+              backgroundTasks::add,
+              new TenantExecutor(backgroundTasks::add, clock)),
+          clock,
+          () -> false);
   private final List<CodeId> codes = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
+  private Predicate<StreamDefinition> isHosted = _ -> true;
+  private int readCount;
 
   @Test
   void versionIsChargedBeforeItIsLoaded() {
@@ -76,14 +93,85 @@ class ModuleCacheTest {
     }
     assertThat(cache.getEvictionCount()).isPositive();
 
+    cache.setCatalog(Catalog.EMPTY);
     for (int streamId = 1; streamId <= 9; streamId++) {
-      cache.updateStream(streamId, Catalog.EMPTY);
+      cache.updateStream(streamId, _ -> true);
     }
     assertThat(cache.getResidentBytes()).isZero();
     assertThat(pool.getUsedAmount()).isZero();
   }
 
+  @Test
+  void withBlobsMemoryFollowsTheHostedStreams() {
+    enableBlobs();
+    isHosted = stream -> stream.id() <= 2;
+    IntStream.rangeClosed(1, 40).forEach(streamId -> addStream(streamId, 1));
+    runBackgroundTasks();
+
+    assertThat(readCount).isEqualTo(2);
+    assertThat(pool.getUsedAmount()).isLessThan(40 * 2_048);
+    assertThat(cache.getResidentBytes() - pool.getUsedAmount())
+        .isBetween(2L * IMAGE_BYTES, 3L * IMAGE_BYTES);
+
+    cache.updateHosting(_ -> false);
+    assertThat(cache.getResidentBytes()).isEqualTo(pool.getUsedAmount());
+    useModule(codes.getLast());
+  }
+
+  @Test
+  void tenantThatCyclesThroughItsModulesEvictsOnlyItsOwn() {
+    enableBlobs();
+    IntStream.rangeClosed(1, 3).forEach(streamId -> addStream(streamId, streamId, 1));
+    IntStream.rangeClosed(4, 60).forEach(streamId -> addStream(4, streamId, 1));
+    codes.subList(0, 3).forEach(this::useModule);
+
+    for (int count = 0; count < 200; count++) {
+      useModule(codes.get(3 + count % 57));
+      assertThat(cache.getResidentBytes()).isLessThanOrEqualTo(POOL_BYTES * 5 / 4);
+    }
+
+    assertThat(cache.getEvictionCount()).isGreaterThan(20);
+    assertThat(codes.subList(0, 3)).allMatch(code -> cache.findModule(code) != null);
+  }
+
+  @Test
+  void unreadableBinaryIsReadAgainAfterADelay() {
+    enableBlobs();
+    addStream(1, 1);
+    Map<String, byte[]> binaries = Map.copyOf(binariesByHash);
+    binariesByHash.clear();
+    for (int count = 0; count < 5; count++) {
+      runBackgroundTasks();
+      assertThat(cache.findModule(codes.getFirst())).isNull();
+    }
+    assertThat(readCount).isEqualTo(1);
+
+    binariesByHash.putAll(binaries);
+    clock.runFor(1_000);
+    useModule(codes.getFirst());
+  }
+
+  private void useModule(CodeId code) {
+    var _ = cache.findModule(code);
+    runBackgroundTasks();
+    assertThat(cache.findModule(code)).isNotNull();
+  }
+
+  private void readBinary(String sha256, Consumer<byte[]> onRead) {
+    readCount++;
+    onRead.accept(binariesByHash.get(sha256));
+  }
+
+  private void enableBlobs() {
+    ClusterRow cluster = catalog.getCluster().withClusterVersion(ClusterFeature.BLOBS.getVersion());
+    catalog = catalog.apply(List.of(new Mutation(cluster, false)));
+  }
+
   private void addStream(int streamId, int versionCount) {
+    addStream(1, streamId, versionCount);
+  }
+
+  private void addStream(int tenantId, int streamId, int versionCount) {
     List<Mutation> mutations = new ArrayList<>();
     List<Version> versions = new ArrayList<>();
     for (int number = 1; number <= versionCount; number++) {
@@ -92,17 +180,18 @@ class ModuleCacheTest {
           TestCluster.compile(
               "(module (memory (export \"memory\") 1) (func (export \"on_message\")) (data (i32.const 0) \"%s\"))"
                   .formatted("x".repeat(IMAGE_BYTES)));
-      mutations.add(new Mutation(new BinaryRow(hash, wasm), false));
+      binariesByHash.put(hash, wasm);
       versions.add(new Version(number, hash, wasm.length, 0, 1, 0, IMAGE_BYTES, 0, false));
       codes.add(versions.getLast().getCodeId());
     }
     var module = new ModuleDefinition(streamId, "m", versions);
     var stream =
         new StreamDefinition(
-            streamId, 1, "acme", "s" + streamId, false, List.of(module), List.of());
+            streamId, tenantId, "acme", "s" + streamId, false, List.of(module), List.of());
     mutations.add(new Mutation(new StreamRow(stream), false));
     catalog = catalog.apply(mutations);
-    cache.updateStream(streamId, catalog);
+    cache.setCatalog(catalog);
+    cache.updateStream(streamId, isHosted);
   }
 
   private void runBackgroundTasks() {

@@ -8,6 +8,7 @@ import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.storage.blob.BlobStore;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -115,6 +116,11 @@ final class TestProcess implements NodeEnvironment {
       backgroundEndNanos = Math.max(backgroundEndNanos, nowNanos) + cluster.backgroundTaskNanos;
       cluster.events.schedule(backgroundEndNanos - nowNanos + TURN_DELAY_NANOS, task);
     };
+  }
+
+  @Override
+  public BlobStore openBlobStore(Executor loop) {
+    return cluster.getDisk(nodeId).getStorage().openBlobStore(loop);
   }
 
   @Override

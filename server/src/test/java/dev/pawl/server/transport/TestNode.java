@@ -8,6 +8,7 @@ import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.OpenFiles;
@@ -26,6 +27,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /** A transport on a free loopback port, whose handler records what arrives. */
 final class TestNode implements FrameHandler, AutoCloseable {
+  volatile int clusterVersion = ClusterFeature.LATEST_VERSION;
   static final String TOKEN = "valid token";
   static final String SECRET = "shared secret";
   static final long MAX_QUEUED_BYTES = 32 << 20;
@@ -76,6 +78,11 @@ final class TestNode implements FrameHandler, AutoCloseable {
     T next = queue.poll(30, SECONDS);
     assertThat(next).as("the next event").isNotNull();
     return next;
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
   @Override

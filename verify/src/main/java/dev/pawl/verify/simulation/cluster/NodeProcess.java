@@ -12,6 +12,7 @@ import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
 import dev.pawl.server.core.TickConfig;
 import dev.pawl.storage.Storage;
+import dev.pawl.storage.blob.BlobStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -209,6 +210,17 @@ public final class NodeProcess implements NodeEnvironment, Clock {
   @Override
   public Executor getBackgroundExecutor() {
     return task -> environment.scheduleWithin(MAX_BACKGROUND_DELAY_MILLIS, task);
+  }
+
+  @Override
+  public BlobStore openBlobStore(Executor loop) {
+    return machine.getDisk().getStorage().openBlobStore(loop);
+  }
+
+  /** Most nodes need several chunks for a guest. */
+  @Override
+  public int getBlobChunkBytes() {
+    return 256 << Math.floorMod(monotonicOriginNanos, 5);
   }
 
   @Override
