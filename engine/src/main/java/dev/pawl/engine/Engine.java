@@ -3,7 +3,6 @@ package dev.pawl.engine;
 import dev.pawl.engine.directory.ModuleProvider;
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.forwarding.ForwardSession;
-import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.engine.runtime.ForwardTransport;
@@ -114,17 +113,17 @@ public final class Engine implements StateMachine.Factory {
     Partition partition = partitionsById.get(partitionId);
     // A client resends a refused frame as it is, but queued messages would fail one by one.
     Leader leader = partition == null || partition.isHandingOver() ? null : partition.getLeader();
-    if (session instanceof ForwardSession peer && Frames.getType(frame) == ForwardFrames.ANSWER) {
+    if (session instanceof ForwardSession && Frames.getType(frame) == ForwardFrames.ANSWER) {
       if (leader != null) {
-        leader.onForwardAnswer(peer.nodeId(), frame);
+        leader.onFrame(session, frame);
       }
       return;
     }
     try {
-      if (partition != null && partition.getBackupSnapshot().tryServe(session, frame)) {
+      if (partition != null && partition.tryServe(session, frame)) {
         return;
       } else if (leader != null) {
-        leader.onClientFrame(session, frame);
+        leader.onFrame(session, frame);
         return;
       }
       int leaderId = partition == null ? Replica.NO_NODE : partition.getLeaderId();

@@ -1,8 +1,9 @@
 package dev.pawl.engine;
 
-import dev.pawl.engine.backup.BackupSnapshot;
-import dev.pawl.engine.intake.ProgressWatchdog;
-import dev.pawl.engine.leader.Leader;
+import dev.pawl.engine.feature.Feature;
+import dev.pawl.engine.feature.FrameHandler;
+import dev.pawl.engine.feature.ReplicaHooks;
+import dev.pawl.engine.feature.ReplicaScope;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.runtime.LoopServices;
@@ -10,13 +11,14 @@ import dev.pawl.engine.state.LostInstances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.instances.LoggedStates;
-import dev.pawl.engine.timers.PipelineHolds;
-import dev.pawl.engine.timers.TimerHold;
+import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.WriteBatch;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's state machine: the state, and the {@link Leader} while this replica leads. */
@@ -33,10 +35,9 @@ final class Partition implements StateMachine {
   private final PartitionState state;
   private final LoggedStates loggedStates;
   private final RecordApplier applier;
-  private final TimerHold timerHold;
-  private final PipelineHolds pipelineHolds;
-  private final ProgressWatchdog watchdog = new ProgressWatchdog();
-  private final BackupSnapshot backupSnapshot;
+  private final ReplicaHooks hooks = new ReplicaHooks();
+  private final ReplicaScope scope;
+  private final List<Feature> features;
   private final ApplyThrottle throttle;
   private long chargedTableBytes;
   private @Nullable Leader leader;
@@ -57,14 +58,15 @@ final class Partition implements StateMachine {
             loop.random().nextLong(),
             this::onStoreEvent);
     applier = new RecordApplier(state, replica);
+    scope = new ReplicaScope(id, replica, state, applier, loop, hooks);
+    features = Features.create(scope);
+    applier.requireAllHandlers();
+    state.load();
     throttle = new ApplyThrottle(state, loop);
     loop.memory().addReplicas(1);
-    backupSnapshot = new BackupSnapshot(id, replica, state, loop);
     loggedStates = state.getInstances().getLoggedStates();
     lastSweepNanos = loop.scheduler().getNowNanos();
     lastRemovalCheckNanos = lastSweepNanos;
-    pipelineHolds = new PipelineHolds(replica, state, loop.directory(), loop.notices());
-    timerHold = new TimerHold(state, loop.clock().getMonotonicNanos());
   }
 
   int getId() {
@@ -83,14 +85,14 @@ final class Partition implements StateMachine {
     return replica.isHandingOver();
   }
 
-  /** See {@link Engine#getChangeOrder}. An accepted loss may lower the count of decided changes. */
+  /** See {@link Engine#getChangeOrder}. */
   long getChangeOrder(long nonce) {
-    long number = state.getChangeResults().getDecisionNumber(nonce);
-    return number == 0 ? 0 : (replica.getHistoryEpoch() << Integer.SIZE) + number;
+    return hooks.changeOrder.applyAsLong(nonce);
   }
 
-  BackupSnapshot getBackupSnapshot() {
-    return backupSnapshot;
+  /** Answers {@code frame} and returns true if it needs no leader. */
+  boolean tryServe(ClientSession session, byte[] frame) {
+    return FrameHandler.tryAll(hooks.frameHandlers, session, frame);
   }
 
   @Nullable Leader getLeader() {
@@ -109,7 +111,12 @@ final class Partition implements StateMachine {
 
   @Override
   public boolean isStuck() {
-    return watchdog.isStuck(loop.scheduler().getNowNanos());
+    for (BooleanSupplier check : hooks.stuckChecks) {
+      if (check.getAsBoolean()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -137,14 +144,12 @@ final class Partition implements StateMachine {
     }
     boolean wasWaiting = isWaitingToApply;
     long previousMillis = state.getTimeMillis();
-    long previousStallCount = state.getOutageNotes().getStallCount();
     isWaitingToApply = !applier.applyEntry(payload);
     if (!isWaitingToApply) {
       throttle.onEntryApplied();
     }
-    timerHold.onEntryApplied(previousMillis, loop.clock());
-    if (state.getOutageNotes().getStallCount() != previousStallCount) {
-      timerHold.onStallNoteApplied(loop.clock());
+    for (LongConsumer hook : hooks.entryApplied) {
+      hook.accept(previousMillis);
     }
     if (wasWaiting) {
       // A replica that catches up may wait at the end of every turn, so this is its only chance.
@@ -186,14 +191,13 @@ final class Partition implements StateMachine {
   }
 
   void startTurn(long epochMillis) {
-    backupSnapshot.closeIfExpired();
-    pipelineHolds.reportDelays(leader != null, loop.scheduler().getNowNanos());
-    chargeTables(state.getTableBytes() + (leader == null ? 0 : leader.getGuestLogBytes()));
+    for (ReplicaHooks.TurnListener hook : hooks.turnStart) {
+      hook.onTurn(epochMillis, leader != null);
+    }
+    chargeTables(state.getTableBytes() + (leader == null ? 0 : leader.getHeldBytes()));
     if (leader != null) {
       leader.prepareQueuedWork();
     } else {
-      boolean hasLeader = replica.getLeaderId() != Replica.NO_NODE;
-      timerHold.onFollowerTurn(loop.scheduler().getNowNanos(), epochMillis, hasLeader);
       unblockRemoval();
       if (throttle.isAwaitingPermit() && throttle.tryAdmitEntry()) {
         replica.resumeApplying();
@@ -241,10 +245,7 @@ final class Partition implements StateMachine {
   @Override
   public void onLeadershipGained() {
     loggedStates.checkResolved();
-    timerHold.onLeadershipGained(loop.clock().getMonotonicNanos(), loop.clock().getEpochMillis());
-    leader =
-        new Leader(
-            id, replica, state, applier, timerHold, pipelineHolds, watchdog, backupSnapshot, loop);
+    leader = new Leader(scope, features);
   }
 
   @Override
@@ -269,7 +270,7 @@ final class Partition implements StateMachine {
   @Override
   public void collectChanges(WriteBatch batch) {
     state.collectChanges(batch);
-    backupSnapshot.onCollecting();
+    hooks.changesCollected.forEach(Runnable::run);
   }
 
   @Override
@@ -314,7 +315,7 @@ final class Partition implements StateMachine {
   @Override
   public void onChangesStored() {
     state.onChangesStored();
-    backupSnapshot.onChangesStored();
+    hooks.changesStored.forEach(Runnable::run);
     onStoreEvent();
     evict();
     if (!isWaitingToApply && leader == null) {
@@ -331,7 +332,7 @@ final class Partition implements StateMachine {
   @Override
   public void close() {
     closeLeader();
-    backupSnapshot.close();
+    hooks.closing.forEach(Runnable::run);
     state.close();
     throttle.releasePermit();
     chargeTables(0);

@@ -42,7 +42,7 @@ import java.util.function.IntBinaryOperator;
  * Turns the rows of one flush into {@link BackupItem}s, marks first. It is created when the flush
  * is collected, and reads on the store's threads. A page token is the key of the last row read.
  */
-public final class BackupReader {
+final class BackupReader {
   private static final int PAGE_BYTES = 512 << 10;
   private static final int SCAN_BYTES = 64 << 10;
   private static final int ITEM_OVERHEAD_BYTES = 32;
@@ -63,7 +63,7 @@ public final class BackupReader {
   private final IntBinaryOperator resolveVersion;
 
   /** {@code resolveVersion} maps a module's id and an instance's version to the one to save. */
-  public BackupReader(
+  BackupReader(
       int partitionId,
       PartitionState state,
       Definitions definitions,
@@ -83,7 +83,7 @@ public final class BackupReader {
   }
 
   /** Reads the page that follows {@code pageToken}, which is empty for the first. */
-  public BackupPage readPage(StoreReader.View store, byte[] pageToken) {
+  BackupPage readPage(StoreReader.View store, byte[] pageToken) {
     List<BackupItem> items = new ArrayList<>();
     long sizeBytes = 0;
     boolean isStarted = pageToken.length == 0;

@@ -2,13 +2,15 @@ package dev.pawl.engine.backup;
 
 import dev.pawl.engine.forwarding.Forwarder;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.Pause;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,9 +18,9 @@ import java.util.List;
  * Takes a partition's cut while its forwarding is paused. The pause is not logged: a backup counts
  * only if the same term of leadership that paused confirms the resumption.
  */
-public final class BackupRequests {
+final class BackupRequests {
   private static final long MAX_PAUSE_NANOS = 30_000_000_000L;
-  private static final Failure INTERRUPTED =
+  static final Failure INTERRUPTED =
       Failure.of(
           ErrorCode.NOT_FOUND,
           "a partition has lost its part of the backup, by a change of leader, a timeout or another backup");
@@ -31,7 +33,10 @@ public final class BackupRequests {
     RESUMED
   }
 
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final Scheduler scheduler;
   private final Forwarder forwarder;
   private final BackupSnapshot cut;
   private final List<Call> callsAwaitingCut = new ArrayList<>();
@@ -40,32 +45,37 @@ public final class BackupRequests {
   private Pause pause = new Pause(0);
   private long pauseDeadlineNanos;
 
-  public BackupRequests(LeaderContext leader, Forwarder forwarder, BackupSnapshot cut) {
-    this.leader = leader;
+  BackupRequests(
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      Scheduler scheduler,
+      Forwarder forwarder,
+      BackupSnapshot cut) {
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.scheduler = scheduler;
     this.forwarder = forwarder;
     this.cut = cut;
   }
 
-  public static PawlException createInterruptedError() {
-    return INTERRUPTED.toException();
-  }
-
-  public void pauseForwarding(Call call, long newBackupId) {
+  void pauseForwarding(Call call, long newBackupId) {
     if (newBackupId != backupId) {
       abort();
       backupId = newBackupId;
       phase = Phase.PAUSED;
-      pauseDeadlineNanos = leader.loop().scheduler().getNowNanos() + MAX_PAUSE_NANOS;
+      pauseDeadlineNanos = scheduler.getNowNanos() + MAX_PAUSE_NANOS;
       forwarder.setPaused(true);
-      leader.log().propose();
-      pause = new Pause(leader.replica().getAppliedIndex());
+      log.propose();
+      pause = new Pause(replica.getAppliedIndex());
     }
     call.replyAfterConfirmation(pause);
   }
 
-  public void takeCut(Call call, long requestedId, Pause expectedPause) {
+  void takeCut(Call call, long requestedId, Pause expectedPause) {
     if (requestedId != backupId || !pause.equals(expectedPause) || phase == Phase.NONE) {
-      throw createInterruptedError();
+      throw INTERRUPTED.toException();
     }
     callsAwaitingCut.add(call);
     if (phase == Phase.PAUSED) {
@@ -85,28 +95,25 @@ public final class BackupRequests {
 
   private void answerWaitingCalls() {
     CutHolder holder =
-        new CutHolder(
-            leader.replica().getLeaderId(),
-            leader.state().getUnusedEpoch(),
-            leader.state().getTimeMillis());
+        new CutHolder(replica.getLeaderId(), state.getUnusedEpoch(), state.getTimeMillis());
     callsAwaitingCut.forEach(call -> call.replyAfterCommit(holder));
     callsAwaitingCut.clear();
   }
 
-  public void resumeForwarding(Call call, long requestedId) {
+  void resumeForwarding(Call call, long requestedId) {
     if (requestedId != backupId) {
-      throw createInterruptedError();
+      throw INTERRUPTED.toException();
     } else if (phase != Phase.CUT && phase != Phase.RESUMED) {
       abort();
-      throw createInterruptedError();
+      throw INTERRUPTED.toException();
     }
     phase = Phase.RESUMED;
     forwarder.setPaused(false);
     call.replyAfterConfirmation(new Done());
   }
 
-  public void endPauseIfDue() {
-    if (forwarder.isPaused() && leader.loop().scheduler().getNowNanos() > pauseDeadlineNanos) {
+  void endPauseIfDue() {
+    if (forwarder.isPaused() && scheduler.getNowNanos() > pauseDeadlineNanos) {
       abort();
     }
   }

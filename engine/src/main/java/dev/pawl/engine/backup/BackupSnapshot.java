@@ -3,7 +3,8 @@ package dev.pawl.engine.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.LostVersions;
-import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The snapshot that a partition holds for one backup, if any. Its rows are committed, so a replica
  * serves them whether or not it still leads.
  */
-public final class BackupSnapshot {
+final class BackupSnapshot {
   /** A backup renews its cuts more often than this, for as long as it runs. */
   private static final long TIMEOUT_NANOS = 60_000_000_000L;
 
@@ -30,18 +31,25 @@ public final class BackupSnapshot {
   private final int partitionId;
   private final Replica replica;
   private final PartitionState state;
-  private final LoopServices loop;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
   private long backupId;
   private long deadlineNanos;
   private @Nullable Runnable onTaken;
   private @Nullable BackupReader reader;
   private @Nullable SnapshotSource snapshot;
 
-  public BackupSnapshot(int partitionId, Replica replica, PartitionState state, LoopServices loop) {
+  BackupSnapshot(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      StreamDirectory directory,
+      Scheduler scheduler) {
     this.partitionId = partitionId;
     this.replica = replica;
     this.state = state;
-    this.loop = loop;
+    this.directory = directory;
+    this.scheduler = scheduler;
   }
 
   /** Replaces any earlier cut by the next flush that starts. */
@@ -53,18 +61,18 @@ public final class BackupSnapshot {
     replica.requestFlush();
   }
 
-  public void onCollecting() {
+  void onCollecting() {
     if (onTaken != null) {
       reader =
           new BackupReader(
               partitionId,
               state,
-              loop.directory().getDefinitions(),
-              LostVersions.createResolver(state, loop.directory()));
+              directory.getDefinitions(),
+              LostVersions.createResolver(state, directory));
     }
   }
 
-  public void onChangesStored() {
+  void onChangesStored() {
     Runnable callback = onTaken;
     if (callback != null && reader != null) {
       onTaken = null;
@@ -74,7 +82,7 @@ public final class BackupSnapshot {
   }
 
   /** Answers {@code frame} and returns true if it is a request for the cut that is held. */
-  public boolean tryServe(ClientSession session, byte[] frame) {
+  boolean tryServe(ClientSession session, byte[] frame) {
     if (snapshot == null || Frames.getType(frame) != Frames.CALL) {
       return false;
     }
@@ -102,16 +110,16 @@ public final class BackupSnapshot {
   }
 
   private void renew() {
-    deadlineNanos = loop.scheduler().getNowNanos() + TIMEOUT_NANOS;
+    deadlineNanos = scheduler.getNowNanos() + TIMEOUT_NANOS;
   }
 
-  public void closeIfExpired() {
-    if (snapshot != null && loop.scheduler().getNowNanos() > deadlineNanos) {
+  void closeIfExpired() {
+    if (snapshot != null && scheduler.getNowNanos() > deadlineNanos) {
       close();
     }
   }
 
-  public void close() {
+  void close() {
     if (snapshot != null) {
       snapshot.close();
     }

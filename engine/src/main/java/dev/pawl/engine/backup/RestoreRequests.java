@@ -6,8 +6,9 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RestoredItems;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
@@ -28,9 +29,11 @@ import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.replication.Replica;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,38 +45,55 @@ import org.jspecify.annotations.Nullable;
  * Adds a backup's items to streams that are being restored, all of a request in one entry. Such
  * streams are held, so these requests wait here, and not in their tenants' queues.
  */
-public final class RestoreRequests {
+final class RestoreRequests {
   private record Pending(Call call, List<BackupItem> items) {}
 
   private static final Pattern OUTPUT_ID = Pattern.compile("[0-9]{1,10}-[0-9]{1,19}");
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
   private final StreamDirectory directory;
+  private final Clock clock;
   private final InstanceCache instances;
 
   /** Its calls are charged to their session until they are answered. */
   private final Deque<Pending> queue = new ArrayDeque<>();
 
-  public RestoreRequests(LeaderContext leader) {
-    this.leader = leader;
-    directory = leader.loop().directory();
-    instances = leader.state().getInstances();
+  RestoreRequests(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      Clock clock) {
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.readiness = readiness;
+    this.directory = directory;
+    this.clock = clock;
+    instances = state.getInstances();
   }
 
-  public void skipCounters(Call call, long minEpoch, long minTimeMillis) {
+  void skipCounters(Call call, long minEpoch, long minTimeMillis) {
     if (minEpoch > HistoryEpochs.MAX_EPOCH) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "epoch " + minEpoch + " is too high");
-    } else if (!leader.replica().isClockTrusted()) {
+    } else if (!replica.isClockTrusted()) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE, "the clock of the partition's leader disagrees with its peers");
     }
-    long epoch = HistoryEpochs.getEpochOfTime(leader.loop().clock().getEpochMillis());
-    leader.log().advanceTime(minTimeMillis);
-    leader.log().append(RecordType.START_TERM, 0, 0, 0, Math.max(minEpoch, epoch));
+    long epoch = HistoryEpochs.getEpochOfTime(clock.getEpochMillis());
+    log.advanceTime(minTimeMillis);
+    log.append(RecordType.START_TERM, 0, 0, 0, Math.max(minEpoch, epoch));
     call.replyAfterCommit(new Done());
   }
 
-  public void restoreItems(Call call, List<BackupItem> items) {
+  void restoreItems(Call call, List<BackupItem> items) {
     if (items.size() > RestoreItems.MAX_COUNT) {
       throw new PawlException(
           ErrorCode.TOO_LARGE,
@@ -84,19 +104,19 @@ public final class RestoreRequests {
     queue.add(new Pending(call, items));
   }
 
-  public boolean hasReadyRequest() {
-    return !queue.isEmpty() && leader.canRunCallbacks() && requestRows(queue.element().items());
+  boolean hasReadyRequest() {
+    return !queue.isEmpty() && readiness.canRunCallbacks() && requestRows(queue.element().items());
   }
 
   /** Runs the waiting requests whose rows are in memory, while the partition has capacity. */
-  public void runReadyRequests() {
+  void runReadyRequests() {
     while (hasReadyRequest()) {
       Pending next = queue.remove();
       next.call()
           .runOrFail(
               () -> {
                 next.items().forEach(this::requireRestoring);
-                leader.log().proposeIfFull();
+                log.proposeIfFull();
                 next.items().forEach(this::appendItem);
                 next.call().replyAfterCommit(new Done());
               });
@@ -146,7 +166,7 @@ public final class RestoreRequests {
                   && item.ranges().length <= KeySequences.MAX_BYTES
                   && (hasEpochs
                       || KeySequences.isRangesOnly(item.ranges(), 0, item.ranges().length))
-                  && partitioner.getPartition(item.getKeyHash()) == leader.partitionId();
+                  && partitioner.getPartition(item.getKeyHash()) == partitionId;
           case SavedBody item -> {
             RestoredItems.checkBody(item);
             yield isOwnKey(item, item.key()) && item.moduleId() >= 0 && isValidOutputId(item);
@@ -160,15 +180,14 @@ public final class RestoreRequests {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "a %s of stream %d is not valid for partition %d"
-              .formatted(
-                  anyItem.getClass().getSimpleName(), anyItem.streamId(), leader.partitionId()));
+              .formatted(anyItem.getClass().getSimpleName(), anyItem.streamId(), partitionId));
     }
   }
 
   private boolean isOwnKey(BackupItem item, byte[] key) {
     return key.length <= Limits.MAX_KEY_BYTES
         && directory.getDefinitions().getPartitioner().getPartition(item.streamId(), key)
-            == leader.partitionId();
+            == partitionId;
   }
 
   private boolean isValidOutputId(SavedBody item) {
@@ -188,7 +207,6 @@ public final class RestoreRequests {
   }
 
   private void appendItem(BackupItem anyItem) {
-    LeaderLog log = leader.log();
     if (anyItem instanceof SavedTotals item) {
       log.appendToOpenEntry(
           RecordType.ADD_TOTALS,
@@ -217,7 +235,7 @@ public final class RestoreRequests {
    * stream has had twice gives two filters the same id. The result covers what any of them does.
    */
   private void mergeMark(ActiveStream stream, SavedMark item) {
-    ProducerSequences marks = leader.state().getMarks();
+    ProducerSequences marks = state.getMarks();
     int slot = marks.find(stream.id(), item.sourceId());
     if (slot == ProducerSequences.NO_SLOT) {
       appendMark(stream, item);
@@ -230,32 +248,28 @@ public final class RestoreRequests {
             marks.getSequence(slot),
             marks.getChecksum(slot),
             item.isFilter(),
-            leader.state().getSourceGaps().listGaps(stream.id(), item.sourceId()));
+            state.getSourceGaps().listGaps(stream.id(), item.sourceId()));
     SavedMark merged = existing.merge(item);
     if (!merged.equals(existing)) {
-      leader
-          .log()
-          .appendToOpenEntry(
-              RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), item.sourceId(), 0);
+      log.appendToOpenEntry(
+          RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), item.sourceId(), 0);
       appendMark(stream, merged);
     }
   }
 
   private void appendMark(ActiveStream stream, SavedMark item) {
     for (SequenceGap gap : item.gaps()) {
-      leader.log().appendMark(stream, item.sourceId(), gap.previousSequence(), 0);
-      leader.log().appendSourceGap(stream, item.sourceId(), gap.nextSequence());
+      log.appendMark(stream, item.sourceId(), gap.previousSequence(), 0);
+      log.appendSourceGap(stream, item.sourceId(), gap.nextSequence());
     }
-    leader.log().appendMark(stream, item.sourceId(), item.sequence(), item.checksum());
+    log.appendMark(stream, item.sourceId(), item.sequence(), item.checksum());
     if (item.isFilter()) {
-      leader
-          .log()
-          .appendToOpenEntry(
-              RecordType.OPEN_SOURCE,
-              stream.tenant().getId(),
-              stream.id(),
-              item.sourceId(),
-              ProducerSequences.FILTER_EPOCH);
+      log.appendToOpenEntry(
+          RecordType.OPEN_SOURCE,
+          stream.tenant().getId(),
+          stream.id(),
+          item.sourceId(),
+          ProducerSequences.FILTER_EPOCH);
     }
   }
 
@@ -263,7 +277,7 @@ public final class RestoreRequests {
     Slice key = Slice.of(item.key());
     // Only an earlier attempt of this request can have created it.
     if (!Instances.exists(getLoadedRow(instances.find(item.moduleId(), key)))) {
-      leader.log().appendRestoredInstance(stream, key, item);
+      log.appendRestoredInstance(stream, key, item);
     }
   }
 

@@ -1,19 +1,21 @@
 package dev.pawl.engine.erasure;
 
 import dev.pawl.engine.directory.ActiveStream;
-import dev.pawl.engine.execution.GuestLogs;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.feature.ErasureListener;
 import dev.pawl.engine.guest.CallbackContext;
-import dev.pawl.engine.history.ReplayRequests;
-import dev.pawl.engine.intake.SequenceCheck;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.outputs.DeadLetterRequests;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.KeyDigest;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.RequestQueue;
+import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.Erasure;
 import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Streams;
@@ -33,31 +35,43 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts erasures. One entry makes a key invisible, and the {@link ErasureSweeper} does the rest.
  */
-public final class ErasureRequests {
+final class ErasureRequests {
   private static final int MAX_PENDING_COUNT = 1_024;
   private static final int MAX_PENDING_COUNT_PER_TENANT = 64;
 
-  private final LeaderContext leader;
-  private final GuestLogs logs;
-  private final DeadLetterRequests deadLetters;
-  private final ReplayRequests replays;
-  private final SequenceCheck sequenceCheck;
+  private final int partitionId;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
+  private final RequestQueue requestQueue;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final ErasureListener listener;
+  private final KeyDigest keyDigest;
 
-  public ErasureRequests(
-      LeaderContext leader,
-      GuestLogs logs,
-      DeadLetterRequests deadLetters,
-      ReplayRequests replays) {
-    this.leader = leader;
-    this.logs = logs;
-    this.deadLetters = deadLetters;
-    this.replays = replays;
-    sequenceCheck = new SequenceCheck(leader.state().getInstances(), leader.loop().directory());
+  ErasureRequests(
+      int partitionId,
+      PartitionState state,
+      LeaderLog log,
+      WaitingWork waiting,
+      RequestQueue requestQueue,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      ErasureListener listener) {
+    this.partitionId = partitionId;
+    this.state = state;
+    this.log = log;
+    this.waiting = waiting;
+    this.requestQueue = requestQueue;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.listener = listener;
+    keyDigest = new KeyDigest(directory);
   }
 
-  public void countForwarded(Call call, ActiveStream target, CountForwarded request) {
+  void countForwarded(Call call, ActiveStream target, CountForwarded request) {
     long messageCount =
-        leader.state().getOutboxes().getQueues().stream()
+        state.getOutboxes().getQueues().stream()
             .filter(queue -> queue.getId().destinationStreamId() == target.id())
             .filter(queue -> queue.getId().destinationPartition() == request.partition())
             .mapToLong(OutboxQueue::getCount)
@@ -65,59 +79,51 @@ public final class ErasureRequests {
     call.replyAfterConfirmation(new ForwardedCount(messageCount));
   }
 
-  public void eraseKey(Call call, ActiveStream target, EraseKey request) {
+  void eraseKey(Call call, ActiveStream target, EraseKey request) {
     Slice key = Slice.of(request.encodeKey());
-    long arrivalNanos = leader.loop().scheduler().getNowNanos();
+    long arrivalNanos = scheduler.getNowNanos();
     // An earlier message that waits for its turn would create the instance again.
-    RequestTask.submit(
-        leader,
+    requestQueue.submit(
         call,
         target,
         stream ->
-            leader.waiting().hasMessageFrom(stream.id(), arrivalNanos)
+            waiting.hasMessageFrom(stream.id(), arrivalNanos)
                 ? Task.Progress.BLOCKED
                 : runStep(call, stream, key));
   }
 
   private Task.Progress runStep(Call call, ActiveStream stream, Slice key) {
     checkPendingCount(stream.tenant().getId());
-    Partitioner partitioner = leader.loop().directory().getDefinitions().getPartitioner();
-    boolean isOwner = partitioner.getPartition(stream.id(), key.getArray()) == leader.partitionId();
+    Partitioner partitioner = directory.getDefinitions().getPartitioner();
+    boolean isOwner = partitioner.getPartition(stream.id(), key.getArray()) == partitionId;
     List<byte[]> instances = isOwner ? findInstances(stream, key) : List.of();
-    Slice digest = sequenceCheck.computeDigest(stream.id(), key.getArray(), 0, key.getLength());
+    Slice digest = keyDigest.computeDigest(stream.id(), key.getArray(), 0, key.getLength());
     byte[] sequenceRow =
-        isOwner
-                && leader
-                    .loop()
-                    .directory()
-                    .getDefinitions()
-                    .isEnabled(ClusterFeature.SEQUENCE_EPOCHS)
-            ? leader.state().getInstances().find(SequenceRows.getOwnerId(stream.id()), digest)
+        isOwner && directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)
+            ? state.getInstances().find(SequenceRows.getOwnerId(stream.id()), digest)
             : Instances.ABSENT;
     if (instances == null || sequenceRow == null) {
       return Task.Progress.BLOCKED;
     }
-    long lastSequence = isOwner ? leader.state().getRetained().getLastSequence() : 0;
-    leader.log().appendErasure(stream, key, instances, lastSequence);
+    long lastSequence = isOwner ? state.getRetained().getLastSequence() : 0;
+    log.appendErasure(stream, key, instances, lastSequence);
     if (Instances.exists(sequenceRow)) {
-      leader.log().appendSequenceChange(RecordType.ERASE_PAYLOAD_HASHES, stream, digest, 0);
+      log.appendSequenceChange(RecordType.ERASE_PAYLOAD_HASHES, stream, digest, 0);
     }
     call.replyAfterCommit(new Done());
-    logs.eraseKey(stream.id(), key.decodeText());
-    replays.eraseKey(stream.id(), key.decodeText());
-    deadLetters.releaseDeadLetters(stream.id());
-    leader.loop().scheduler().chargeFuel(stream.tenant(), CallbackContext.CHECKPOINT_FUEL);
+    listener.onKeyErased(stream.id(), key.decodeText());
+    scheduler.chargeFuel(stream.tenant(), CallbackContext.CHECKPOINT_FUEL);
     return Task.Progress.DONE;
   }
 
   /** Returns the key's existing instances, or null while some are being loaded. */
   private @Nullable List<byte[]> findInstances(ActiveStream stream, Slice key) {
-    StreamState held = leader.state().getStreams().find(stream.id());
+    StreamState held = state.getStreams().find(stream.id());
     List<byte[]> instances = new ArrayList<>();
     boolean areAllLoaded = true;
     for (int moduleId : held == null ? List.<Integer>of() : held.getModuleIds()) {
       if (!Streams.isSequenceOwnerId(moduleId)) {
-        byte[] instance = leader.state().getInstances().find(moduleId, key);
+        byte[] instance = state.getInstances().find(moduleId, key);
         areAllLoaded &= instance != null;
         if (instance != null && Instances.exists(instance)) {
           instances.add(instance);
@@ -128,13 +134,13 @@ public final class ErasureRequests {
   }
 
   private void checkPendingCount(int tenantId) {
-    List<Erasure> pending = leader.state().getErasures().getPending();
+    List<Erasure> pending = state.getErasures().getPending();
     long tenantCount = pending.stream().filter(it -> it.tenantId() == tenantId).count();
     if (tenantCount >= Math.min(MAX_PENDING_COUNT_PER_TENANT, MAX_PENDING_COUNT - pending.size())) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "partition %d has yet to finish %d earlier erasures; retry"
-              .formatted(leader.partitionId(), pending.size()));
+              .formatted(partitionId, pending.size()));
     }
   }
 }

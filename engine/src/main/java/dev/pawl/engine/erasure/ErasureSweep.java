@@ -3,15 +3,17 @@ package dev.pawl.engine.erasure;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.RecordType;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.state.Erasure;
 import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Outboxes;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedLog;
 import dev.pawl.replication.GatedAction;
+import dev.pawl.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -35,7 +37,9 @@ final class ErasureSweep {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int PAGE_COUNT = 1_024;
 
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
   private final Erasure lastErasure;
   private final int streamId;
   private final ErasureFilter filter;
@@ -44,21 +48,23 @@ final class ErasureSweep {
   private boolean areErasuresCommitted;
 
   /** {@code lastErasure} is the stream's newest. */
-  ErasureSweep(LeaderContext leader, Erasure lastErasure) {
-    this.leader = leader;
+  ErasureSweep(Replica replica, PartitionState state, LeaderLog log, Erasure lastErasure) {
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
     this.lastErasure = lastErasure;
     streamId = lastErasure.streamId();
-    filter = leader.state().getErasures().getFilter();
-    retained = leader.state().getRetained();
+    filter = state.getErasures().getFilter();
+    retained = state.getRetained();
     long lastSequence =
-        leader.state().getErasures().getPending().stream()
+        state.getErasures().getPending().stream()
             .filter(erasure -> erasure.streamId() == streamId)
             .mapToLong(Erasure::lastSequence)
             .max()
             .orElseThrow();
     scans.add(new RetainedScan(RecordType.REMOVE_DEAD_LETTER, lastSequence));
     scans.add(new RetainedScan(RecordType.REMOVE_OUTPUT, lastSequence));
-    for (OutboxQueue queue : leader.state().getOutboxes().getQueues()) {
+    for (OutboxQueue queue : state.getOutboxes().getQueues()) {
       if (queue.getId().streamId() == streamId || queue.getId().destinationStreamId() == streamId) {
         scans.add(new OutboxScan(queue));
       }
@@ -67,7 +73,7 @@ final class ErasureSweep {
 
   /** The removal of the stream also finishes its erasures. */
   boolean isFinished() {
-    return !leader.state().getErasures().getPending().contains(lastErasure);
+    return !state.getErasures().getPending().contains(lastErasure);
   }
 
   void runStep(Runnable onDone) {
@@ -76,7 +82,7 @@ final class ErasureSweep {
     }
     Consumer<Runnable> endStep =
         logRecords -> {
-          if (!leader.log().isClosed() && !leader.replica().isHandingOver() && !isFinished()) {
+          if (!log.isClosed() && !replica.isHandingOver() && !isFinished()) {
             logRecords.run();
           }
           onDone.run();
@@ -90,7 +96,7 @@ final class ErasureSweep {
   }
 
   private void appendRecord(RecordType type, int recordStreamId, long id, long value) {
-    leader.log().append(type, lastErasure.tenantId(), recordStreamId, id, value);
+    log.append(type, lastErasure.tenantId(), recordStreamId, id, value);
   }
 
   /** Visits the stream's outputs, or its dead letters. */
@@ -161,7 +167,7 @@ final class ErasureSweep {
       nextIndex = Math.max(nextIndex, queue.getFirstIndex());
       Consumer<List<byte[]>> onRead = messages -> callback.accept(() -> eraseMessages(messages));
       if (queue.findInMemory(nextIndex) == null) {
-        queue.readMessages(leader.replica().getStore(), nextIndex, PAGE_BYTES, onRead);
+        queue.readMessages(replica.getStore(), nextIndex, PAGE_BYTES, onRead);
       } else {
         onRead.accept(
             LongStream.range(nextIndex, endIndex)
@@ -173,18 +179,16 @@ final class ErasureSweep {
 
     /** Delivery skips an erased message at once, which the loss of the erasure would not undo. */
     private void awaitCommit(Runnable callback) {
-      leader
-          .log()
-          .releaseAfterCommit(
-              new GatedAction() {
-                @Override
-                public void onCommitted() {
-                  callback.run();
-                }
+      log.releaseAfterCommit(
+          new GatedAction() {
+            @Override
+            public void onCommitted() {
+              callback.run();
+            }
 
-                @Override
-                public void onOutcomeUnknown() {}
-              });
+            @Override
+            public void onOutcomeUnknown() {}
+          });
     }
 
     private void eraseMessages(List<byte[]> messages) {

@@ -1,7 +1,9 @@
 package dev.pawl.engine.erasure;
 
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.state.Erasure;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.replication.Replica;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -9,28 +11,33 @@ import java.util.SequencedMap;
  * Runs an {@link ErasureSweep} for each stream with pending erasures. Streams take turns, and a
  * partition reads one page at a time. A new leader starts its sweeps from the beginning.
  */
-public final class ErasureSweeper {
-  private final LeaderContext leader;
+final class ErasureSweeper {
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
   private final SequencedMap<Integer, ErasureSweep> sweepsByStreamId = new LinkedHashMap<>();
   private boolean isStepRunning;
 
-  public ErasureSweeper(LeaderContext leader) {
-    this.leader = leader;
+  ErasureSweeper(Replica replica, PartitionState state, LeaderLog log) {
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
   }
 
-  public boolean canRunStep() {
-    return !leader.state().getErasures().getPending().isEmpty()
+  boolean canRunStep() {
+    return !state.getErasures().getPending().isEmpty()
         && !isStepRunning
-        && !leader.replica().isHandingOver()
-        && !leader.state().awaitsFlush();
+        && !replica.isHandingOver()
+        && !state.awaitsFlush();
   }
 
-  public void endTurn() {
+  void endTurn() {
     if (!canRunStep()) {
       return;
     }
-    for (Erasure erasure : leader.state().getErasures().getPending().reversed()) {
-      sweepsByStreamId.computeIfAbsent(erasure.streamId(), _ -> new ErasureSweep(leader, erasure));
+    for (Erasure erasure : state.getErasures().getPending().reversed()) {
+      sweepsByStreamId.computeIfAbsent(
+          erasure.streamId(), _ -> new ErasureSweep(replica, state, log, erasure));
     }
     int streamId = sweepsByStreamId.sequencedKeySet().getFirst();
     ErasureSweep sweep = sweepsByStreamId.sequencedValues().removeFirst();

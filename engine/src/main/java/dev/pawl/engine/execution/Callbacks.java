@@ -5,26 +5,36 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.LostVersions;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.engine.guest.Execution;
+import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.guest.ExecutionRouter;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.values.Limits;
+import dev.pawl.replication.Replica;
 import dev.pawl.sandbox.api.Callback;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Runs guests' callbacks on a leader. Nothing is logged until all of a message's have ended. */
 public final class Callbacks {
-  private final LeaderContext leader;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final Scheduler scheduler;
+  private final ExecutionPool executions;
   private final StorageQuotas quotas;
   private final ExecutionRunner runner;
   private final InstanceCache instances;
@@ -32,11 +42,26 @@ public final class Callbacks {
   /** The slot of each module's instance, from {@link #prepareMessage}. */
   private final int[] preparedSlots = new int[Limits.MAX_MODULES_PER_STREAM];
 
-  public Callbacks(LeaderContext leader, StorageQuotas quotas, GuestLogs logs) {
-    this.leader = leader;
+  public Callbacks(
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      RandomGenerator random,
+      ExecutionPool executions,
+      StorageQuotas quotas,
+      GuestLogs logs) {
+    this.state = state;
+    this.log = log;
+    this.scheduler = scheduler;
+    this.executions = executions;
     this.quotas = quotas;
-    runner = new ExecutionRunner(leader, logs);
-    instances = leader.state().getInstances();
+    runner =
+        new ExecutionRunner(
+            replica, state, log, readiness, directory, scheduler, random, executions, logs);
+    instances = state.getInstances();
   }
 
   /** Starts to load the instances of a key, so that waiting messages share a read of the store. */
@@ -69,7 +94,7 @@ public final class Callbacks {
       return prepare(stream, module, key);
     }
     int resolvedVersion =
-        LostVersions.resolveVersion(leader.state(), module.getDefinition(), version, targetVersion);
+        LostVersions.resolveVersion(state, module.getDefinition(), version, targetVersion);
     if (resolvedVersion != version) {
       change(RecordType.ADOPT, stream, module, key, instance, resolvedVersion);
       return prepare(stream, module, key);
@@ -92,7 +117,7 @@ public final class Callbacks {
             next,
             new Invocation().setEvent(Callback.UPGRADE, argument, key),
             execution -> logUpgrade(stream, execution));
-        if (!leader.loop().scheduler().canRun(stream.tenant())) {
+        if (!scheduler.canRun(stream.tenant())) {
           return Task.Progress.YIELDED;
         }
       }
@@ -118,7 +143,7 @@ public final class Callbacks {
 
   private UpgradePlan.Step getNextStep(ActiveModule module, int targetVersion, byte[] instance) {
     int version = Instances.getModuleVersion(instance);
-    int layout = LostVersions.findLayout(leader.state(), module.getDefinition(), version);
+    int layout = LostVersions.findLayout(state, module.getDefinition(), version);
     return module
         .getUpgradePlan(targetVersion)
         .getNextStep(version, layout, Instances.getAttemptedVersion(instance));
@@ -187,7 +212,7 @@ public final class Callbacks {
    * caller logs the execution if it is finished, and otherwise calls {@link #suspend}.
    */
   public Execution startMessage(ActiveStream stream, Slice key, Slice payload, int hopCount) {
-    Execution execution = leader.loop().executions().getCurrent().reset(stream.id(), hopCount);
+    Execution execution = executions.getCurrent().reset(stream.id(), hopCount);
     execution.getInvocation().setMessage(key, payload);
     for (int index = 0; index < stream.modules().length; index++) {
       int slot = preparedSlots[index];
@@ -224,9 +249,8 @@ public final class Callbacks {
       int version,
       Invocation invocation,
       Consumer<Execution> onFinished) {
-    leader.log().proposeIfFull();
-    Execution execution =
-        leader.loop().executions().getCurrent().reset(stream.id(), ExecutionRouter.NO_HOPS);
+    log.proposeIfFull();
+    Execution execution = executions.getCurrent().reset(stream.id(), ExecutionRouter.NO_HOPS);
     Slice key = execution.getInvocation().copyFrom(invocation).getKey();
     int slot = instances.findSlot(instances.computeKeyHash(key), module.getId(), key);
     execution.addStep(
@@ -240,7 +264,7 @@ public final class Callbacks {
   }
 
   private void logUpgrade(ActiveStream stream, Execution execution) {
-    leader.log().appendCheckpoints(stream, execution);
+    log.appendCheckpoints(stream, execution);
     if (execution.getStep(0).checkpoint.isTrapped()) {
       limitUpgradeDeadLetters(stream);
     }
@@ -252,11 +276,9 @@ public final class Callbacks {
    */
   private void limitUpgradeDeadLetters(ActiveStream stream) {
     if (!quotas.hasRoomForUpgradeDeadLetter(stream.tenant())) {
-      long sequence = leader.state().getRetained().getLastSequence();
-      leader
-          .log()
-          .appendToOpenEntry(
-              RecordType.REMOVE_DEAD_LETTER, stream.tenant().getId(), stream.id(), sequence, 0);
+      long sequence = state.getRetained().getLastSequence();
+      log.appendToOpenEntry(
+          RecordType.REMOVE_DEAD_LETTER, stream.tenant().getId(), stream.id(), sequence, 0);
     }
   }
 
@@ -275,6 +297,6 @@ public final class Callbacks {
       byte[] instance,
       int version) {
     long generation = Instances.getGeneration(instance);
-    leader.log().appendInstanceChange(type, stream, module.getId(), key, generation, version);
+    log.appendInstanceChange(type, stream, module.getId(), key, generation, version);
   }
 }

@@ -3,8 +3,9 @@ package dev.pawl.engine.execution;
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.sandbox.api.GuestModule;
@@ -13,7 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs callbacks of {@link DetachedInstance}s in their tenant's turns, and charges the tenant. */
-public record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule module) {
+public record DetachedRunner(
+    ExecutionPool executions, Scheduler scheduler, Tenant tenant, ActiveModule module) {
   /**
    * Starts a callback, unless its code is still being compiled. If the callback is suspended,
    * {@code onFinished} runs before the tenant's next step.
@@ -35,25 +37,24 @@ public record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule modu
     if (code == null) {
       return Task.Progress.BLOCKED;
     }
-    CallbackContext context = loop.executions().getCurrent().getContext();
+    CallbackContext context = executions.getCurrent().getContext();
     boolean hasEnded = instance.start(context, code, invocation, CallbackContext.LogSink.DISCARD);
     if (!endSlice(instance, context, hasEnded, onFinished)) {
       AtomicBoolean isRewound = new AtomicBoolean();
-      loop.executions()
-          .suspendCurrent(
-              tenant,
-              execution -> {
-                CallbackContext held = execution.getContext();
-                boolean isLastSlice =
-                    isRewound.getAndSet(false)
-                        ? instance.start(held, code, invocation, CallbackContext.LogSink.DISCARD)
-                        : held.resume();
-                return endSlice(instance, held, isLastSlice, onFinished);
-              },
-              () -> {
-                invocation.rewindSeeds();
-                isRewound.set(true);
-              });
+      executions.suspendCurrent(
+          tenant,
+          execution -> {
+            CallbackContext held = execution.getContext();
+            boolean isLastSlice =
+                isRewound.getAndSet(false)
+                    ? instance.start(held, code, invocation, CallbackContext.LogSink.DISCARD)
+                    : held.resume();
+            return endSlice(instance, held, isLastSlice, onFinished);
+          },
+          () -> {
+            invocation.rewindSeeds();
+            isRewound.set(true);
+          });
     }
     return Task.Progress.YIELDED;
   }
@@ -65,7 +66,7 @@ public record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule modu
       boolean hasEnded,
       Consumer<DetachedInstance.Result> onFinished) {
     long copyFuel = CallbackContext.CHECKPOINT_FUEL + instance.getState().length / Long.BYTES;
-    loop.scheduler().chargeFuel(tenant, context.getSliceFuelUsed() + copyFuel);
+    scheduler.chargeFuel(tenant, context.getSliceFuelUsed() + copyFuel);
     if (hasEnded) {
       onFinished.accept(instance.finish(context, module.getName()));
     }

@@ -4,28 +4,55 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.Execution;
+import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.replication.Replica;
 import dev.pawl.sandbox.api.Trap;
+import java.util.random.RandomGenerator;
 
 /** Runs the steps of {@link Execution}s in slices of fuel, and charges their tenants. */
 final class ExecutionRunner {
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
+  private final StreamDirectory directory;
   private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final ExecutionPool executions;
   private final InstanceCache instances;
   private final GuestLogs logs;
 
-  ExecutionRunner(LeaderContext leader, GuestLogs logs) {
-    this.leader = leader;
+  ExecutionRunner(
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      RandomGenerator random,
+      ExecutionPool executions,
+      GuestLogs logs) {
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.readiness = readiness;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.random = random;
+    this.executions = executions;
     this.logs = logs;
-    scheduler = leader.loop().scheduler();
-    instances = leader.state().getInstances();
+    instances = state.getInstances();
   }
 
   /** Runs steps until all have finished, or they have used about one slice of fuel. */
@@ -33,7 +60,7 @@ final class ExecutionRunner {
     CallbackContext context = execution.getContext();
     for (long fuel = 0; !execution.isFinished() && fuel < CallbackContext.SLICE_FUEL / 2; ) {
       Execution.Step step = execution.getCurrentStep();
-      if (!step.isStarted && !leader.loop().executions().tryStartStep(execution, leader.state())) {
+      if (!step.isStarted && !executions.tryStartStep(execution, state)) {
         return;
       }
       ActiveModule module = stream.modules()[step.moduleIndex];
@@ -60,10 +87,8 @@ final class ExecutionRunner {
     Invocation invocation = execution.getInvocation();
     // All steps share one time, because a resumed one may find the clock no longer trusted.
     long timeMillis =
-        step.retainedInstance == null
-            ? leader.log().readCallbackTimeMillis()
-            : invocation.getTimeMillis();
-    invocation.setNewValues(step.version, timeMillis, leader.loop().random());
+        step.retainedInstance == null ? log.readCallbackTimeMillis() : invocation.getTimeMillis();
+    invocation.setNewValues(step.version, timeMillis, random);
     step.checkpoint.open(module.getId(), Instances.getGeneration(instance), invocation);
     step.isStarted = true;
     return execution
@@ -89,23 +114,20 @@ final class ExecutionRunner {
       Execution.Step step = execution.getStep(index);
       step.retainedInstance = instances.get(step.slot);
     }
-    leader
-        .loop()
-        .executions()
-        .suspendCurrent(
-            stream.tenant(),
-            _ -> isObsolete(stream) || resume(stream, execution, onFinished),
-            () -> {});
+    executions.suspendCurrent(
+        stream.tenant(),
+        _ -> isObsolete(stream) || resume(stream, execution, onFinished),
+        () -> {});
   }
 
   private boolean isObsolete(ActiveStream stream) {
-    if (leader.log().isClosed() || leader.replica().isHandingOver()) {
+    if (log.isClosed() || replica.isHandingOver()) {
       return true;
     }
-    ActiveStream current = leader.loop().directory().find(stream.id());
+    ActiveStream current = directory.find(stream.id());
     return current == null
         || current.isHeld()
-        || !leader.isCatalogCurrent()
+        || !readiness.isCatalogCurrent()
         || !current.definition().modules().equals(stream.definition().modules());
   }
 
@@ -123,7 +145,7 @@ final class ExecutionRunner {
       step.slot =
           instances.findSlot(instances.computeKeyHash(key), step.checkpoint.getModuleId(), key);
     }
-    leader.log().proposeIfFull();
+    log.proposeIfFull();
     onFinished.run();
     return true;
   }

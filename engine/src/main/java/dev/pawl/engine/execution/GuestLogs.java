@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.LogLines;
 import java.util.ArrayDeque;
@@ -18,7 +20,7 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /** The last lines that guests logged on this leader. They are not replicated or stored. */
-public final class GuestLogs implements CallbackContext.LogSink {
+final class GuestLogs implements CallbackContext.LogSink {
   private static final int MAX_LINES_PER_STREAM = 32;
 
   /** Beyond this, the stream that has not logged for longest loses its lines. */
@@ -29,7 +31,9 @@ public final class GuestLogs implements CallbackContext.LogSink {
 
   private static final int LINE_OVERHEAD_BYTES = 160;
 
-  private final LoopServices loop;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final NodeMemory memory;
 
   /** Ordered by when each stream last logged. */
   private final SequencedMap<Integer, Deque<LogLine>> linesByStreamId = new LinkedHashMap<>();
@@ -39,13 +43,15 @@ public final class GuestLogs implements CallbackContext.LogSink {
   private int streamId;
   private int moduleId;
 
-  public GuestLogs(LoopServices loop) {
-    this.loop = loop;
+  GuestLogs(StreamDirectory directory, Scheduler scheduler, NodeMemory memory) {
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.memory = memory;
   }
 
   /** Attributes the following lines to a callback. */
   @SuppressWarnings("ReferenceEquality")
-  public // Storing a reference costs a G1 barrier with a fence.
+  // Storing a reference costs a G1 barrier with a fence.
   void setCallback(ActiveStream stream, ActiveModule module, Invocation newInvocation) {
     if (invocation != newInvocation) {
       invocation = newInvocation;
@@ -56,9 +62,9 @@ public final class GuestLogs implements CallbackContext.LogSink {
 
   @Override
   public void accept(Slice line) {
-    ActiveStream stream = loop.directory().get(streamId);
+    ActiveStream stream = directory.get(streamId);
 
-    if (!stream.tenant().tryChargeLogLine(loop.scheduler().getNowNanos())) {
+    if (!stream.tenant().tryChargeLogLine(scheduler.getNowNanos())) {
       return;
     }
     Deque<LogLine> lines = linesByStreamId.computeIfAbsent(stream.id(), _ -> new ArrayDeque<>());
@@ -73,17 +79,17 @@ public final class GuestLogs implements CallbackContext.LogSink {
             invocation.getKey().decodeText(),
             line.decodeText()));
     sizeBytes += estimateBytes(lines.getLast());
-    long maxBytes = Math.clamp(loop.memory().getMarkBytesPerReplica() / 4, MIN_BYTES, MAX_BYTES);
+    long maxBytes = Math.clamp(memory.getMarkBytesPerReplica() / 4, MIN_BYTES, MAX_BYTES);
     while (sizeBytes > maxBytes) {
       requireNonNull(linesByStreamId.pollFirstEntry()).getValue().forEach(this::release);
     }
   }
 
-  public long getSizeBytes() {
+  long getSizeBytes() {
     return sizeBytes;
   }
 
-  public void eraseKey(int erasedStreamId, String key) {
+  void eraseKey(int erasedStreamId, String key) {
     Deque<LogLine> lines = linesByStreamId.get(erasedStreamId);
     if (lines != null) {
       lines.stream().filter(line -> line.key().equals(key)).forEach(this::release);
@@ -91,9 +97,9 @@ public final class GuestLogs implements CallbackContext.LogSink {
     }
   }
 
-  public void dropRemovedStreams() {
+  void dropRemovedStreams() {
     for (int id : List.copyOf(linesByStreamId.keySet())) {
-      if (loop.directory().getDefinitions().findStream(id) == null) {
+      if (directory.getDefinitions().findStream(id) == null) {
         requireNonNull(linesByStreamId.remove(id)).forEach(this::release);
       }
     }
@@ -107,7 +113,7 @@ public final class GuestLogs implements CallbackContext.LogSink {
     return LINE_OVERHEAD_BYTES + 2L * (line.key().length() + line.text().length());
   }
 
-  public void readLines(Call call, int streamId) {
+  void readLines(Call call, int streamId) {
     Deque<LogLine> lines = linesByStreamId.getOrDefault(streamId, new ArrayDeque<>());
     call.reserveReply(lines.stream().mapToLong(GuestLogs::estimateBytes).sum() / Character.BYTES);
     call.replyAfterCommit(new LogLines(List.copyOf(lines)));

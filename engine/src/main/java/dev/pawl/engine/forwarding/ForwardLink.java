@@ -3,8 +3,11 @@ package dev.pawl.engine.forwarding;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.runtime.ForwardBudget;
+import dev.pawl.engine.runtime.ForwardTransport;
 import dev.pawl.engine.runtime.InFlightBytes;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
@@ -38,7 +41,14 @@ final class ForwardLink {
   private static final long NO_POSITION = -1;
   static final long MAX_IDLE_NANOS = 60_000_000_000L;
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final ForwardBudget forwardBudget;
+  private final ForwardTransport transport;
   private final int partition;
   private final OutboxWaits waits;
   private final LossTraces traces;
@@ -60,13 +70,27 @@ final class ForwardLink {
   private boolean hasNewWork;
 
   ForwardLink(
-      LeaderContext leader,
+      int partitionId,
+      Replica replica,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      ForwardBudget forwardBudget,
+      ForwardTransport transport,
       int partition,
       OutboxWaits waits,
       LossTraces traces,
       Supplier<ErasureFilter> committedFilter) {
     this.committedFilter = committedFilter;
-    this.leader = leader;
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.log = log;
+    this.readiness = readiness;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.forwardBudget = forwardBudget;
+    this.transport = transport;
     this.partition = partition;
     this.waits = waits;
     this.traces = traces;
@@ -142,8 +166,7 @@ final class ForwardLink {
 
   private boolean hasRoom(Delivery delivery) {
     int tenantId = delivery.queue.getTenantId();
-    return inFlight.get(tenantId) < MAX_TENANT_IN_FLIGHT_BYTES
-        && leader.loop().forwardBudget().hasRoom(tenantId);
+    return inFlight.get(tenantId) < MAX_TENANT_IN_FLIGHT_BYTES && forwardBudget.hasRoom(tenantId);
   }
 
   private void loadMessages(Delivery delivery, long committedPosition) {
@@ -151,14 +174,14 @@ final class ForwardLink {
     delivery.isLoading = true;
     loadCount++;
     delivery.queue.readMessages(
-        leader.replica().getStore(),
+        replica.getStore(),
         startIndex,
         LOAD_BYTES,
         messages -> {
           delivery.isLoading = false;
           loadCount--;
           hasNewWork = true;
-          if (leader.log().isClosed() || delivery.getNextIndex() != startIndex) {
+          if (log.isClosed() || delivery.getNextIndex() != startIndex) {
             markReady(delivery);
             return;
           }
@@ -182,11 +205,9 @@ final class ForwardLink {
       return;
     }
     if (frame == null) {
-      frame =
-          Frames.writeHeader(
-              new WireWriter(), ForwardFrames.MESSAGES, leader.partitionId(), partition);
+      frame = Frames.writeHeader(new WireWriter(), ForwardFrames.MESSAGES, partitionId, partition);
     }
-    delivery.writeNext(message, leader.partitionId(), frame, getNowNanos());
+    delivery.writeNext(message, partitionId, frame, getNowNanos());
     if (frame.getSize() >= FULL_FRAME_BYTES) {
       sendFrame();
     }
@@ -194,14 +215,14 @@ final class ForwardLink {
 
   private void sendFrame() {
     if (frame != null) {
-      leader.loop().transport().send(nodeId, frame.toByteArray());
+      transport.send(nodeId, frame.toByteArray());
       frame = null;
     }
   }
 
   private void addInFlightBytes(Delivery delivery, long bytes) {
     inFlight.add(delivery.queue.getTenantId(), bytes);
-    leader.loop().forwardBudget().add(delivery.queue.getTenantId(), bytes);
+    forwardBudget.add(delivery.queue.getTenantId(), bytes);
     hasNewWork |= bytes < 0 && !readyDeliveries.isEmpty();
   }
 
@@ -229,7 +250,7 @@ final class ForwardLink {
       List<Long> awaitedOutboxIds = reader.readList(WireReader::readVarint);
       if (outboxId == ForwardFrames.POSITION_OUTCOME) {
         position = sequence;
-        if (leader.loop().directory().getDefinitions().isPositionLost(partition, position)) {
+        if (directory.getDefinitions().isPositionLost(partition, position)) {
           return; // A delayed answer: the destination no longer has these messages.
         }
       }
@@ -262,14 +283,12 @@ final class ForwardLink {
 
   private void trim(Delivery delivery, long trimValue) {
     OutboxQueue queue = delivery.queue;
-    leader
-        .log()
-        .append(
-            RecordType.TRIM_OUTBOX,
-            queue.getTenantId(),
-            queue.getId().streamId(),
-            Outboxes.encodeTrimId(queue.getId()),
-            trimValue);
+    log.append(
+        RecordType.TRIM_OUTBOX,
+        queue.getTenantId(),
+        queue.getId().streamId(),
+        Outboxes.encodeTrimId(queue.getId()),
+        trimValue);
     removeIfEmpty(delivery);
   }
 
@@ -293,13 +312,13 @@ final class ForwardLink {
     rewind(delivery);
     delivery.backOff(
         waits.setAwaited(delivery.queue.getId(), awaitedOutboxIds),
-        leader.loop().forwardBudget().getQueueCount(delivery.queue.getTenantId()),
+        forwardBudget.getQueueCount(delivery.queue.getTenantId()),
         getNowNanos());
   }
 
   /** Sends everything in flight again, to {@code leaderId} or else to the next possible leader. */
   private void selectNode(int leaderId) {
-    List<Integer> hostIds = leader.loop().transport().getHostIds(partition);
+    List<Integer> hostIds = transport.getHostIds(partition);
     nodeId =
         leaderId != Replica.NO_NODE
             ? leaderId
@@ -323,7 +342,7 @@ final class ForwardLink {
     }
     nextPollNanos = Long.MAX_VALUE;
     for (Delivery delivery : List.copyOf(deliveriesById.values())) {
-      if (delivery.queue.getCount() > 0 && !leader.replica().isHandingOver()) {
+      if (delivery.queue.getCount() > 0 && !replica.isHandingOver()) {
         acknowledge(delivery, Sources.NO_SEQUENCE, NO_POSITION);
       }
       if (removeIfEmpty(delivery)) {
@@ -346,9 +365,8 @@ final class ForwardLink {
 
   /** The messages on their way to a stream are removed with it. */
   private boolean canDrop(OutboxQueue queue) {
-    StreamDirectory directory = leader.loop().directory();
-    return leader.isCatalogCurrent()
-        && !leader.replica().isHandingOver()
+    return readiness.isCatalogCurrent()
+        && !replica.isHandingOver()
         && directory.find(queue.getId().destinationStreamId()) == null;
   }
 
@@ -358,6 +376,6 @@ final class ForwardLink {
   }
 
   private long getNowNanos() {
-    return leader.loop().scheduler().getNowNanos();
+    return scheduler.getNowNanos();
   }
 }

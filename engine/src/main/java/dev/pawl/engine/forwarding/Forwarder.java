@@ -1,10 +1,19 @@
 package dev.pawl.engine.forwarding;
 
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.runtime.ForwardBudget;
+import dev.pawl.engine.runtime.ForwardTransport;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Outboxes;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
 import dev.pawl.replication.GatedAction;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -16,7 +25,15 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class Forwarder {
   private static final long POLL_INTERVAL_NANOS = 25_000_000;
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final ForwardBudget forwardBudget;
+  private final ForwardTransport transport;
   private final Int2ObjectHashMap<ForwardLink> linksByPartition = new Int2ObjectHashMap<>();
   private final List<ForwardLink> links = new ArrayList<>();
   private final OutboxWaits waits;
@@ -34,16 +51,34 @@ public final class Forwarder {
   private long committedPosition;
   private long nextPollNanos = Long.MAX_VALUE;
 
-  public Forwarder(LeaderContext leader, LossTraces traces) {
+  public Forwarder(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      ForwardBudget forwardBudget,
+      ForwardTransport transport,
+      LossTraces traces) {
     this.traces = traces;
-    this.leader = leader;
-    waits = new OutboxWaits(leader.partitionId());
-    gatedFilter = committedFilter = leader.state().getErasures().getFilter();
-    ungatedQueues = new ArrayList<>(leader.state().getOutboxes().getQueues());
-    leader.state().getOutboxes().setAppendListener(queue -> ungatedQueues.add(queue));
-    leader.state().getOutboxes().setCountListener(leader.loop().forwardBudget()::addQueues);
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.readiness = readiness;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.forwardBudget = forwardBudget;
+    this.transport = transport;
+    waits = new OutboxWaits(partitionId);
+    gatedFilter = committedFilter = state.getErasures().getFilter();
+    ungatedQueues = new ArrayList<>(state.getOutboxes().getQueues());
+    state.getOutboxes().setAppendListener(queue -> ungatedQueues.add(queue));
+    state.getOutboxes().setCountListener(forwardBudget::addQueues);
     // The queues that a new leader inherits must not use up a reserve.
-    leader.loop().forwardBudget().getReserves().releaseAll();
+    forwardBudget.getReserves().releaseAll();
   }
 
   /**
@@ -70,29 +105,26 @@ public final class Forwarder {
    * catalog.
    */
   public void gateNewMessages() {
-    ErasureFilter filter = leader.state().getErasures().getFilter();
-    if ((ungatedQueues.isEmpty() && filter.equals(gatedFilter))
-        || leader.loop().directory().getRevision() < 0) {
+    ErasureFilter filter = state.getErasures().getFilter();
+    if ((ungatedQueues.isEmpty() && filter.equals(gatedFilter)) || directory.getRevision() < 0) {
       return;
     }
     gatedFilter = filter;
     List<OutboxQueue> queues = ungatedQueues;
     ungatedQueues = new ArrayList<>();
-    long position = leader.state().getPosition();
-    leader
-        .log()
-        .releaseAfterCommit(
-            new GatedAction() {
-              @Override
-              public void onCommitted() {
-                committedPosition = position;
-                committedFilter = filter;
-                queues.forEach(Forwarder.this::onMessagesCommitted);
-              }
+    long position = state.getPosition();
+    log.releaseAfterCommit(
+        new GatedAction() {
+          @Override
+          public void onCommitted() {
+            committedPosition = position;
+            committedFilter = filter;
+            queues.forEach(Forwarder.this::onMessagesCommitted);
+          }
 
-              @Override
-              public void onOutcomeUnknown() {}
-            });
+          @Override
+          public void onOutcomeUnknown() {}
+        });
   }
 
   private void onMessagesCommitted(OutboxQueue queue) {
@@ -103,15 +135,33 @@ public final class Forwarder {
   }
 
   private ForwardLink addLink(int partition) {
-    links.add(new ForwardLink(leader, partition, waits, traces, () -> committedFilter));
+    links.add(
+        new ForwardLink(
+            partitionId,
+            replica,
+            log,
+            readiness,
+            directory,
+            scheduler,
+            forwardBudget,
+            transport,
+            partition,
+            waits,
+            traces,
+            () -> committedFilter));
     return links.getLast();
   }
 
-  public void onAnswer(int nodeId, byte[] frame) {
+  boolean tryHandleAnswer(ClientSession session, byte[] frame) {
+    if (!(session instanceof ForwardSession peer)
+        || Frames.getType(frame) != ForwardFrames.ANSWER) {
+      return false;
+    }
     ForwardLink link = linksByPartition.get(ForwardFrames.getSendingPartition(frame));
     if (link != null && !isStopped()) {
-      link.onAnswer(nodeId, ForwardFrames.decodeAnswer(frame));
+      link.onAnswer(peer.nodeId(), ForwardFrames.decodeAnswer(frame));
     }
+    return true;
   }
 
   private boolean isStopped() {
@@ -150,12 +200,12 @@ public final class Forwarder {
   }
 
   private long getNowNanos() {
-    return leader.loop().scheduler().getNowNanos();
+    return scheduler.getNowNanos();
   }
 
   public void close() {
-    leader.state().getOutboxes().setAppendListener(null);
-    leader.state().getOutboxes().setCountListener(Outboxes.NO_COUNT_LISTENER);
+    state.getOutboxes().setAppendListener(null);
+    state.getOutboxes().setCountListener(Outboxes.NO_COUNT_LISTENER);
     links.forEach(ForwardLink::close);
   }
 }

@@ -5,8 +5,11 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.sources.OutboxIds;
 import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.protocol.ErrorCode;
@@ -16,7 +19,9 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.replication.Replica;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Keeps and finds the traces that another partition's lost entries leave in this one.
@@ -29,21 +34,36 @@ import java.util.List;
 public final class LossTraces {
   private static final int PIPELINE_BYTES = 32;
 
-  private final LeaderContext leader;
-  private final StorageQuotas quotas;
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
   private final StreamDirectory directory;
+  private final StorageQuotas quotas;
   private final ProducerSequences marks;
 
-  public LossTraces(LeaderContext leader, StorageQuotas quotas) {
-    this.leader = leader;
+  public LossTraces(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      StorageQuotas quotas) {
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.readiness = readiness;
+    this.directory = directory;
     this.quotas = quotas;
-    directory = leader.loop().directory();
-    marks = leader.state().getMarks();
+    marks = state.getMarks();
   }
 
   /** Returns whether this partition may exchange forwarded messages. */
   boolean isChecked() {
-    return leader.getLossStage() == PartitionLoss.Stage.CHECKED;
+    return readiness.getLossStage() == PartitionLoss.Stage.CHECKED;
   }
 
   /** Throws {@link ErrorCode#UNAVAILABLE} unless {@link #isChecked}. */
@@ -52,7 +72,7 @@ public final class LossTraces {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "partition %d may have lost data, and its pipelines are not checked yet; see 'pawl cluster status'"
-              .formatted(leader.partitionId()));
+              .formatted(partitionId));
     }
   }
 
@@ -72,16 +92,14 @@ public final class LossTraces {
       receiptId = OutboxIds.getReceiptId(streamId, OutboxIds.ANY_PARTITION);
     }
     if (marks.getForwardedSequence(streamId, receiptId) < position) {
-      leader
-          .log()
-          .append(RecordType.FORWARD_MARK, queue.getTenantId(), streamId, receiptId, position);
+      log.append(RecordType.FORWARD_MARK, queue.getTenantId(), streamId, receiptId, position);
     }
   }
 
   public void checkLosses(Call call, long revision) {
     directory.requireRevision(revision);
-    if (leader.state().getRevision() < revision) {
-      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+    if (state.getRevision() < revision) {
+      log.append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
     }
     List<PartitionLoss> losses = directory.getDefinitions().getLosses();
     List<Pipeline> pipelines = List.of();
@@ -96,12 +114,25 @@ public final class LossTraces {
                           && losses.get(partition - 1).isLost(position)));
     }
     call.reserveReply((long) PIPELINE_BYTES * (pipelines.size() + brokenPipelines.size()));
-    long knownEpoch = losses.isEmpty() ? 0 : losses.get(leader.partitionId() - 1).historyEpoch();
+    long knownEpoch = losses.isEmpty() ? 0 : losses.get(partitionId - 1).historyEpoch();
     call.replyAfterConfirmation(
         new LossReport(
-            leader.replica().getHistoryEpoch(),
-            leader.state().listPositionsLostAfter(knownEpoch),
+            replica.getHistoryEpoch(),
+            state.listPositionsLostAfter(knownEpoch),
             pipelines,
             brokenPipelines));
+  }
+
+  /** Intake refuses a removed stream's messages that have no mark, so none can apply again. */
+  void dropMarksOfRemovedStreams() {
+    if (state.getStreams().getTotal().get(Resource.FORWARD_MARKS) == 0) {
+      return;
+    }
+    IntPredicate isDefined = streamId -> directory.findDefinition(streamId) != null;
+    for (int streamId : marks.listSendingStreamIds(isDefined)) {
+      if (!isDefined.test(streamId)) {
+        log.append(RecordType.DROP_FORWARD_MARKS, 0, 0, streamId, 0);
+      }
+    }
   }
 }

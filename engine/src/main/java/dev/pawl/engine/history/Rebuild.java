@@ -10,8 +10,11 @@ import dev.pawl.engine.instances.InstanceScan;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -25,6 +28,8 @@ import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +44,14 @@ final class Rebuild {
   private static final int RESULT_OVERHEAD_BYTES = 64;
   private static final int RESULTS_PER_STEP = 64;
 
-  private final LeaderContext leader;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
+  private final Scheduler scheduler;
   private final StorageQuotas quotas;
+  private final InstanceRequests instanceRequests;
+  private final Supplier<RebuildBatch> batchFactory;
+  private final Function<RebuildToken, InstanceScan> scanFactory;
   private final RebuildInstances request;
   private final List<RebuildResult> results = new ArrayList<>();
   private RebuildToken token;
@@ -51,20 +62,32 @@ final class Rebuild {
 
   /** It continues after the last key of {@code token}. */
   Rebuild(
-      LeaderContext leader, StorageQuotas quotas, RebuildInstances request, RebuildToken token) {
-    this.leader = leader;
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      Scheduler scheduler,
+      StorageQuotas quotas,
+      InstanceRequests instanceRequests,
+      Supplier<RebuildBatch> batchFactory,
+      Function<RebuildToken, InstanceScan> scanFactory,
+      RebuildInstances request,
+      RebuildToken token) {
+    this.state = state;
+    this.log = log;
+    this.readiness = readiness;
+    this.scheduler = scheduler;
     this.quotas = quotas;
+    this.instanceRequests = instanceRequests;
+    this.batchFactory = batchFactory;
+    this.scanFactory = scanFactory;
     this.request = request;
     this.token = token;
     startBatch();
   }
 
   private void startBatch() {
-    batch = new RebuildBatch(leader, request.config());
-    String lastKey = token.lastKey();
-    scan =
-        new InstanceScan(
-            leader, token.startPosition(), lastKey == null ? null : lastKey.getBytes(UTF_8));
+    batch = batchFactory.get();
+    scan = scanFactory.apply(token);
     hasListedAllKeys = false;
   }
 
@@ -110,17 +133,17 @@ final class Rebuild {
   }
 
   private byte @Nullable [] findInstance(ActiveModule module, Slice key) {
-    return leader.state().getInstances().find(module.getId(), key);
+    return state.getInstances().find(module.getId(), key);
   }
 
   private Task.Progress addResults(Call call, ActiveStream stream, ActiveModule module) {
     List<RebuiltInstance> copies = batch.getCopies().stream().limit(RESULTS_PER_STEP).toList();
     for (RebuiltInstance copy : copies) {
-      if (isPageComplete() || !leader.loop().scheduler().canRun(stream.tenant())) {
+      if (isPageComplete() || !scheduler.canRun(stream.tenant())) {
         break;
       }
       byte[] instance = findInstance(module, copy.encodeKey());
-      if (instance == null || !leader.canRunCallbacks()) {
+      if (instance == null || !readiness.canRunCallbacks()) {
         copies.forEach(next -> findInstance(module, next.encodeKey()));
         return Task.Progress.BLOCKED;
       } else if (batch.planDueTimer(copy, module)) {
@@ -132,7 +155,7 @@ final class Rebuild {
         call.reserveReply(sizeBytes);
         results.add(replaceInstance(stream, module, copy, instance));
         pageBytes += sizeBytes;
-        leader.loop().scheduler().chargeCallback(stream.tenant(), 0, copy.getSizeBytes());
+        scheduler.chargeCallback(stream.tenant(), 0, copy.getSizeBytes());
       }
       batch.removeCopy(copy);
       token = token.withLastKey(copy.getKey());
@@ -153,20 +176,15 @@ final class Rebuild {
               : failure);
     }
     Slice key = copy.encodeKey();
-    Instance before = InstanceRequests.describe(leader, key, instance);
+    Instance before = instanceRequests.describe(key, instance);
     if (request.isDryRun()) {
       // With this etag, the result can be imported in place of the state that it was compared with.
       return copy.describeResult(before, before.generation(), before.etag());
     }
-    leader
-        .log()
-        .appendRebuild(
-            stream, module.getId(), key, instance, copy.getVersion(), copy.getInstance());
-    byte[] rebuilt = requireNonNull(leader.state().getInstances().find(module.getId(), key));
+    log.appendRebuild(stream, module.getId(), key, instance, copy.getVersion(), copy.getInstance());
+    byte[] rebuilt = requireNonNull(state.getInstances().find(module.getId(), key));
     return copy.describeResult(
-        before,
-        leader.state().getPosition(),
-        InstanceRequests.describe(leader, key, rebuilt).etag());
+        before, state.getPosition(), instanceRequests.describe(key, rebuilt).etag());
   }
 
   private @Nullable Failure findRefusal(
@@ -191,7 +209,7 @@ final class Rebuild {
   /** A leader may have replaced an instance, and lost its leadership before it answered. */
   private boolean mayBeReplacedAlready(byte[] instance) {
     return !request.isDryRun()
-        && leader.state().getPublishedGeneration(Instances.ABSENT) > token.startPosition()
+        && state.getPublishedGeneration(Instances.ABSENT) > token.startPosition()
         && Instances.getFirstGeneration(instance) > token.startPosition();
   }
 

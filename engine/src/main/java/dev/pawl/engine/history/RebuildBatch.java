@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.execution.DetachedRunner;
+import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.guest.RecordedRouter;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Router;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.protocol.ErrorCode;
@@ -16,6 +19,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.replication.Replica;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.util.LinkedHashMap;
@@ -41,7 +45,12 @@ final class RebuildBatch {
   private static final int MIN_CATCH_UP_EVENT_COUNT = 10_000;
   private static final int CATCH_UP_EVENTS_PER_OLD_EVENT = 4;
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
+  private final Scheduler scheduler;
+  private final ExecutionPool executions;
   private final RebuildConfig config;
   private final SequencedMap<String, RebuiltInstance> copiesByKey = new LinkedHashMap<>();
   private @Nullable PlannedCallback plannedCallback;
@@ -56,9 +65,21 @@ final class RebuildBatch {
 
   private record PlannedCallback(RebuiltInstance copy, Invocation invocation) {}
 
-  RebuildBatch(LeaderContext leader, RebuildConfig config) {
+  RebuildBatch(
+      int partitionId,
+      Replica replica,
+      LeaderLog log,
+      WaitingWork waiting,
+      Scheduler scheduler,
+      ExecutionPool executions,
+      RebuildConfig config) {
     this.config = config;
-    this.leader = leader;
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.log = log;
+    this.waiting = waiting;
+    this.scheduler = scheduler;
+    this.executions = executions;
   }
 
   /** Adds the next key, before the first {@link #catchUp}. */
@@ -77,7 +98,10 @@ final class RebuildBatch {
     if (history == null) {
       history =
           new RebuildHistory(
-              leader,
+              partitionId,
+              replica,
+              log,
+              waiting,
               tenant.getId(),
               module.getId(),
               copiesByKey.sequencedKeySet(),
@@ -87,11 +111,9 @@ final class RebuildBatch {
       throw new PawlException(
           ErrorCode.QUOTA_EXCEEDED,
           "the rebuild cannot catch up in partition %d, because the tenant's new messages use most of its fuel there; send less, or raise fuel-per-second"
-              .formatted(leader.partitionId()));
+              .formatted(partitionId));
     }
-    for (int count = 0;
-        count < EVENTS_PER_STEP && leader.loop().scheduler().canRun(tenant);
-        count++) {
+    for (int count = 0; count < EVENTS_PER_STEP && scheduler.canRun(tenant); count++) {
       if (plannedCallback == null) {
         truncateToLimit();
         HistoryEvent event = history.pollEvent();
@@ -125,7 +147,7 @@ final class RebuildBatch {
 
   private void countEvent(HistoryEvent event) {
     if (lastOldIndex == 0) {
-      lastOldIndex = leader.replica().getAppliedIndex();
+      lastOldIndex = replica.getAppliedIndex();
       remainingCatchUpCount = MIN_CATCH_UP_EVENT_COUNT;
     }
     boolean isOld = event.location().entryIndex() <= lastOldIndex;
@@ -134,7 +156,7 @@ final class RebuildBatch {
 
   /** Returns whether a copy that has caught up must first fire a timer, in {@link #catchUp}. */
   boolean planDueTimer(RebuiltInstance copy, ActiveModule module) {
-    boolean isDue = findFailure(copy) == null && copy.advanceTime(leader.log().readTimeMillis());
+    boolean isDue = findFailure(copy) == null && copy.advanceTime(log.readTimeMillis());
     if (isDue) {
       planCallback(copy, module, copy.getSizeBytes());
     }
@@ -174,7 +196,7 @@ final class RebuildBatch {
       planCallback(copy, module, oldSizeBytes);
       return Task.Progress.YIELDED;
     }
-    return new DetachedRunner(leader.loop(), tenant, module)
+    return new DetachedRunner(executions, scheduler, tenant, module)
         .runCallback(
             code,
             copy.getInstance(),

@@ -4,9 +4,11 @@ import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.Location;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryParser;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.replication.Replica;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
@@ -36,7 +38,10 @@ final class RebuildHistory {
 
   private record EntryEvents(LogPosition position, List<HistoryEvent> events) {}
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
   private final int tenantId;
   private final HistoryParser parser;
   private final Consumer<StartSearch> onSearchEnded;
@@ -57,17 +62,23 @@ final class RebuildHistory {
 
   /** The caller must pass every entry that is proposed from now on to {@link #onProposed}. */
   RebuildHistory(
-      LeaderContext leader,
+      int partitionId,
+      Replica replica,
+      LeaderLog log,
+      WaitingWork waiting,
       int tenantId,
       int moduleId,
       SequencedSet<String> keys,
       Consumer<StartSearch> onSearchEnded) {
     this.onSearchEnded = onSearchEnded;
-    this.leader = leader;
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.log = log;
+    this.waiting = waiting;
     this.tenantId = tenantId;
     parser = new HistoryParser(moduleId, new HashSet<>(keys)::contains);
-    leader.log().propose();
-    tailIndex = leader.replica().getAppliedIndex() + 1;
+    log.propose();
+    tailIndex = replica.getAppliedIndex() + 1;
     search = new StartSearch(tenantId, moduleId, keys, tailIndex - 1);
   }
 
@@ -87,8 +98,8 @@ final class RebuildHistory {
         readyEvents.addAll(chunk.remove().events());
       } else if (nextIndex < tailIndex && !startsByKey.isEmpty()) {
         readChunk();
-      } else if (leader.log().isEntryOpen()) {
-        leader.log().propose();
+      } else if (log.isEntryOpen()) {
+        log.propose();
       } else if (!takeTail()) {
         break;
       }
@@ -124,17 +135,17 @@ final class RebuildHistory {
       return Failure.of(
           ErrorCode.HISTORY_EXPIRED,
           "no reachable replica of partition %d has all of the instance's inputs"
-              .formatted(leader.partitionId()));
+              .formatted(partitionId));
     } else if (damage != null) {
       return Failure.of(
           ErrorCode.HISTORY_DAMAGED,
           "the history on the leader of partition %d is damaged: %s"
-              .formatted(leader.partitionId(), damage));
+              .formatted(partitionId, damage));
     }
     return Failure.of(
         ErrorCode.HISTORY_EXPIRED,
         "the history on the leader of partition %d does not reach back to the instance's creation, reset or put; history-hours and history-mib limit it, and a backup has none"
-            .formatted(leader.partitionId()));
+            .formatted(partitionId));
   }
 
   private boolean isNeeded(HistoryEvent event) {
@@ -145,7 +156,7 @@ final class RebuildHistory {
   private void continueSearch(StartSearch current) {
     isWaiting = true;
     current.readMore(
-        leader.replica(),
+        replica,
         hasEnded -> {
           if (hasEnded) {
             startsByKey.putAll(current.getStartsByKey());
@@ -166,23 +177,21 @@ final class RebuildHistory {
   private void readChunk() {
     isWaiting = true;
     ChunkReader reader = new ChunkReader(tenantId, parser, tailIndex - 1);
-    leader
-        .replica()
-        .readHistory(
-            nextIndex,
-            reader,
-            () -> {
-              chunk.addAll(reader.entries);
-              if (reader.visitedIndex >= nextIndex) {
-                nextIndex = reader.visitedIndex + 1;
-              } else {
-                // The entry was deleted or damaged after the search had passed it.
-                damage = reader.damage;
-                startsByKey.values().removeIf(start -> start.entryIndex() <= nextIndex);
-                seekFirstStart();
-              }
-              endWait();
-            });
+    replica.readHistory(
+        nextIndex,
+        reader,
+        () -> {
+          chunk.addAll(reader.entries);
+          if (reader.visitedIndex >= nextIndex) {
+            nextIndex = reader.visitedIndex + 1;
+          } else {
+            // The entry was deleted or damaged after the search had passed it.
+            damage = reader.damage;
+            startsByKey.values().removeIf(start -> start.entryIndex() <= nextIndex);
+            seekFirstStart();
+          }
+          endWait();
+        });
   }
 
   private Stream<HistoryEvent> streamMissingInputs(EntryEvents entry) {
@@ -200,22 +209,20 @@ final class RebuildHistory {
     List<LogPosition> positions =
         chunk.stream().filter(this::lacksInputs).map(EntryEvents::position).toList();
     Iterator<LogPosition> remaining = positions.iterator();
-    leader
-        .replica()
-        .fetchCommands(
-            positions,
-            payload -> addFetchedEntry(remaining.next().index(), payload),
-            () -> {
-              if (fetchedBytes == 0) {
-                streamMissingInputs(chunk.element())
-                    .forEach(
-                        event -> {
-                          keysWithLostInputs.add(event.key());
-                          discardKey(event.key());
-                        });
-              }
-              endWait();
-            });
+    replica.fetchCommands(
+        positions,
+        payload -> addFetchedEntry(remaining.next().index(), payload),
+        () -> {
+          if (fetchedBytes == 0) {
+            streamMissingInputs(chunk.element())
+                .forEach(
+                    event -> {
+                      keysWithLostInputs.add(event.key());
+                      discardKey(event.key());
+                    });
+          }
+          endWait();
+        });
   }
 
   /** Makes the chunk ready up to the entry at {@code index}, and returns whether more fit. */
@@ -233,13 +240,13 @@ final class RebuildHistory {
 
   private void endWait() {
     isWaiting = false;
-    leader.waiting().wakeBlockedQueues();
+    waiting.wakeBlockedQueues();
   }
 
   /** Makes the tail ready, and returns whether it had an event. */
   private boolean takeTail() {
     readyEvents.addAll(tail);
-    nextIndex = leader.replica().getAppliedIndex() + 1;
+    nextIndex = replica.getAppliedIndex() + 1;
     startTail(nextIndex);
     return !readyEvents.isEmpty();
   }

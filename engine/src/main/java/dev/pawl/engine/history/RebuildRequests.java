@@ -2,13 +2,15 @@ package dev.pawl.engine.history;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.instances.InstanceRequests;
-import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
@@ -23,7 +25,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * waits for it, and is dropped once its client stops asking. Nothing of it is replicated: a request
  * for an unknown one starts it again, after the last key that the client has a result for.
  */
-public final class RebuildRequests {
+final class RebuildRequests {
   /** A batch, its history's buffers, and two pages. */
   private static final long REBUILD_BYTES = RebuildBatch.MAX_BYTES + (4 << 20);
 
@@ -56,35 +60,48 @@ public final class RebuildRequests {
     }
   }
 
-  private final LeaderContext leader;
+  private final PartitionState state;
+  private final RequestQueue requestQueue;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final NodeMemory memory;
   private final InstanceRequests instanceRequests;
-  private final StorageQuotas quotas;
+  private final BiFunction<RebuildInstances, RebuildToken, Rebuild> rebuildFactory;
   private final Map<RebuildId, OpenRebuild> rebuildsById = new LinkedHashMap<>();
 
-  public RebuildRequests(
-      LeaderContext leader, InstanceRequests instanceRequests, StorageQuotas quotas) {
-    this.leader = leader;
+  RebuildRequests(
+      PartitionState state,
+      RequestQueue requestQueue,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      RandomGenerator random,
+      NodeMemory memory,
+      InstanceRequests instanceRequests,
+      BiFunction<RebuildInstances, RebuildToken, Rebuild> rebuildFactory) {
+    this.state = state;
+    this.requestQueue = requestQueue;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.random = random;
+    this.memory = memory;
     this.instanceRequests = instanceRequests;
-    this.quotas = quotas;
-    leader.log().setProposalListener(this::onProposed);
+    this.rebuildFactory = rebuildFactory;
   }
 
-  public void rebuildInstances(Call call, ActiveStream target, RebuildInstances request) {
+  void rebuildInstances(Call call, ActiveStream target, RebuildInstances request) {
     if (request.key() != null) {
       instanceRequests.encodeKey(target, request.key());
     }
     if (request.config() == RebuildConfig.RECORDED
-        && !leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.DECLARED_LAYOUTS)) {
+        && !directory.getDefinitions().isEnabled(ClusterFeature.DECLARED_LAYOUTS)) {
       throw RebuildConfig.createUnsupportedError();
     }
     Function<ActiveStream, Task.Progress> step =
         request.pageToken().length == 0
             ? stream -> issueToken(call, stream, request)
             : new PageRequest(call, request)::runStep;
-    leader
-        .waiting()
-        .add(
-            WaitingWork.Kind.REBUILDS, target, new RequestTask(leader, call, target.id(), 0, step));
+    requestQueue.submit(WaitingWork.Kind.REBUILDS, call, target, step);
   }
 
   /** The token pins the version, so a delayed request never rebuilds with a later one. */
@@ -92,24 +109,24 @@ public final class RebuildRequests {
     ActiveModule module = stream.getModule(request.module(), request.moduleId());
     RebuildToken token =
         new RebuildToken(
-            leader.loop().random().nextLong(),
+            random.nextLong(),
             module.getId(),
             module.getCurrentVersion(),
-            leader.state().getPosition(),
+            state.getPosition(),
             null);
     call.replyAfterConfirmation(new RebuildPage(List.of(), token.encode(), request.config()));
     return Task.Progress.DONE;
   }
 
-  private void onProposed(byte[] entry, long index) {
+  void onProposed(byte[] entry, long index) {
     if (!rebuildsById.isEmpty()) {
       rebuildsById.values().forEach(open -> open.rebuild.onProposed(index, entry));
     }
   }
 
-  public void dropIdleRebuilds() {
+  void dropIdleRebuilds() {
     if (!rebuildsById.isEmpty()) {
-      long nowNanos = leader.loop().scheduler().getNowNanos();
+      long nowNanos = scheduler.getNowNanos();
       rebuildsById.entrySet().stream()
           .filter(entry -> nowNanos - entry.getValue().lastStepNanos > IDLE_TIMEOUT_NANOS)
           .map(Map.Entry::getKey)
@@ -118,14 +135,14 @@ public final class RebuildRequests {
     }
   }
 
-  public void close() {
+  void close() {
     List.copyOf(rebuildsById.keySet()).forEach(this::dropRebuild);
   }
 
   private void dropRebuild(RebuildId id) {
     OpenRebuild open = rebuildsById.remove(id);
     if (open != null) {
-      leader.loop().rebuildPool().release(open.tenantId, REBUILD_BYTES);
+      memory.getRebuildPool().release(open.tenantId, REBUILD_BYTES);
     }
   }
 
@@ -145,7 +162,7 @@ public final class RebuildRequests {
     }
 
     Task.Progress runStep(ActiveStream stream) {
-      long nowNanos = leader.loop().scheduler().getNowNanos();
+      long nowNanos = scheduler.getNowNanos();
       deadlineNanos = Math.min(deadlineNanos, nowNanos + MAX_CALL_NANOS);
       boolean isDue = nowNanos >= deadlineNanos;
       OpenRebuild open = findOrOpenRebuild(stream.tenant().getId());
@@ -178,8 +195,8 @@ public final class RebuildRequests {
         return open;
       }
       dropRebuild(id);
-      if (leader.loop().tryAcquireRebuildBytes(tenantId, REBUILD_BYTES)) {
-        Rebuild rebuild = new Rebuild(leader, quotas, request, token);
+      if (memory.tryAcquireRebuildBytes(tenantId, REBUILD_BYTES, scheduler.getNowNanos())) {
+        Rebuild rebuild = rebuildFactory.apply(request, token);
         rebuildsById.put(id, new OpenRebuild(rebuild, tenantId, request.pageToken()));
       }
       return rebuildsById.get(id);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param startPosition the partition's position at the start
  * @param lastKey the last key that has its result, or null before the first
  */
-public record RebuildToken(
+record RebuildToken(
     long id, int moduleId, int moduleVersion, long startPosition, @Nullable String lastKey) {
   RebuildToken withLastKey(String key) {
     return new RebuildToken(id, moduleId, moduleVersion, startPosition, key);

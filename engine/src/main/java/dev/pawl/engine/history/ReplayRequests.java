@@ -3,9 +3,9 @@ package dev.pawl.engine.history;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.instances.InstanceRequests;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Replay;
@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
 /**
@@ -39,30 +40,34 @@ public final class ReplayRequests {
     }
   }
 
-  private final LeaderContext leader;
+  private final RequestQueue requestQueue;
+  private final Scheduler scheduler;
   private final InstanceRequests instanceRequests;
+  private final BiFunction<ReplayInstance, Integer, ReplayRun> runFactory;
   private final Map<ReplayInstance, OpenReplay> replaysByRequest = new LinkedHashMap<>();
 
-  public ReplayRequests(LeaderContext leader, InstanceRequests instanceRequests) {
-    this.leader = leader;
+  /** {@code runFactory} takes a request and its tenant id. */
+  public ReplayRequests(
+      RequestQueue requestQueue,
+      Scheduler scheduler,
+      InstanceRequests instanceRequests,
+      BiFunction<ReplayInstance, Integer, ReplayRun> runFactory) {
+    this.runFactory = runFactory;
+    this.requestQueue = requestQueue;
+    this.scheduler = scheduler;
     this.instanceRequests = instanceRequests;
   }
 
   public void replayInstance(Call call, ActiveStream target, ReplayInstance request) {
     instanceRequests.encodeKey(target, request.key());
     PageRequest page = new PageRequest(call, request);
-    leader
-        .waiting()
-        .add(
-            WaitingWork.Kind.REPLAYS,
-            target,
-            new RequestTask(leader, call, target.id(), 0, page::runStep));
+    requestQueue.submit(WaitingWork.Kind.REPLAYS, call, target, page::runStep);
   }
 
   /** Also pauses replays, since those of a throttled tenant take no step in which to do so. */
   public void dropIdleReplays() {
     if (!replaysByRequest.isEmpty()) {
-      long nowNanos = leader.loop().scheduler().getNowNanos();
+      long nowNanos = scheduler.getNowNanos();
       dropReplays(
           (request, open) ->
               !open.lastCall.isUnanswered()
@@ -104,7 +109,7 @@ public final class ReplayRequests {
   private final class PageRequest {
     private final Call call;
     private final ReplayInstance request;
-    private final long arrivalNanos = leader.loop().scheduler().getNowNanos();
+    private final long arrivalNanos = scheduler.getNowNanos();
     private long deadlineNanos = Long.MAX_VALUE;
 
     PageRequest(Call call, ReplayInstance request) {
@@ -113,7 +118,7 @@ public final class ReplayRequests {
     }
 
     Task.Progress runStep(ActiveStream stream) {
-      long nowNanos = leader.loop().scheduler().getNowNanos();
+      long nowNanos = scheduler.getNowNanos();
       OpenReplay open = findOrOpenReplay(stream.tenant().getId());
       open.lastCall = call;
       open.lastStepNanos = nowNanos;
@@ -144,7 +149,7 @@ public final class ReplayRequests {
         dropReplay(request);
       }
       return replaysByRequest.computeIfAbsent(
-          request, _ -> new OpenReplay(new ReplayRun(leader, request, tenantId), call));
+          request, _ -> new OpenReplay(runFactory.apply(request, tenantId), call));
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.execution.DetachedRunner;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.guest.RecordedRouter;
 import dev.pawl.engine.instances.InstanceRequests;
 import dev.pawl.engine.log.EffectComparison;
@@ -14,8 +15,11 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.PoolWaiters;
@@ -26,6 +30,7 @@ import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -64,7 +69,14 @@ final class ReplayRun {
   private static final int MAX_PAUSED_REPLY_BYTES = 32 << 10;
   private static final int STEP_OVERHEAD_BYTES = 64;
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
+  private final Scheduler scheduler;
+  private final NodeMemory memory;
+  private final ExecutionPool executions;
   private final ReplayInstance request;
   private final int tenantId;
   private int maxHistoryBytes = SHORT_HISTORY_BYTES;
@@ -73,8 +85,25 @@ final class ReplayRun {
   private long resumeNanos = Long.MIN_VALUE;
   private @Nullable Attempt attempt;
 
-  ReplayRun(LeaderContext leader, ReplayInstance request, int tenantId) {
-    this.leader = leader;
+  ReplayRun(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      WaitingWork waiting,
+      Scheduler scheduler,
+      NodeMemory memory,
+      ExecutionPool executions,
+      ReplayInstance request,
+      int tenantId) {
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.waiting = waiting;
+    this.scheduler = scheduler;
+    this.memory = memory;
+    this.executions = executions;
     this.request = request;
     this.tenantId = tenantId;
   }
@@ -83,7 +112,8 @@ final class ReplayRun {
   boolean tryAcquireMemory() {
     if (heldBytes == 0
         && getNowNanos() >= resumeNanos
-        && leader.loop().tryAcquireRebuildBytes(tenantId, STATE_BYTES + maxHistoryBytes)) {
+        && memory.tryAcquireRebuildBytes(
+            tenantId, STATE_BYTES + maxHistoryBytes, scheduler.getNowNanos())) {
       heldBytes = STATE_BYTES + maxHistoryBytes;
       endPause();
     }
@@ -103,7 +133,6 @@ final class ReplayRun {
 
   /** A replay whose tenant has too many paused ones starts again instead. */
   void pauseForOtherTenants() {
-    NodeMemory memory = leader.loop().memory();
     if (attempt == null
         || !attempt.canPause()
         || !memory.getRebuildWaiters().isOtherTenantWaiting(tenantId, getNowNanos())) {
@@ -122,16 +151,16 @@ final class ReplayRun {
   private void endPause() {
     if (isPaused) {
       isPaused = false;
-      leader.loop().memory().getPausedReplayPool().release(tenantId, STATE_BYTES);
+      memory.getPausedReplayPool().release(tenantId, STATE_BYTES);
     }
   }
 
   private long getNowNanos() {
-    return leader.loop().scheduler().getNowNanos();
+    return scheduler.getNowNanos();
   }
 
   private void setHeldBytes(long newBytes) {
-    leader.loop().rebuildPool().charge(tenantId, newBytes - heldBytes);
+    memory.getRebuildPool().charge(tenantId, newBytes - heldBytes);
     heldBytes = newBytes;
   }
 
@@ -142,7 +171,7 @@ final class ReplayRun {
     }
     ActiveModule module = stream.getModule(request.module());
     byte[] stored =
-        leader.state().getInstances().find(module.getId(), Slice.of(request.key().getBytes(UTF_8)));
+        state.getInstances().find(module.getId(), Slice.of(request.key().getBytes(UTF_8)));
     if (stored == null) {
       return Task.Progress.BLOCKED;
     }
@@ -190,8 +219,8 @@ final class ReplayRun {
       history = new InstanceHistory(tenantId, moduleId, request.key(), maxHistoryBytes);
       storedState = Instances.viewState(stored, new Slice()).toByteArray();
       storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
-      leader.log().propose();
-      lastIndex = leader.replica().getAppliedIndex();
+      log.propose();
+      lastIndex = replica.getAppliedIndex();
     }
 
     boolean canPause() {
@@ -212,18 +241,14 @@ final class ReplayRun {
       isReading = true;
       readStartNanos = getNowNanos();
       sliceEndNanos = Long.MAX_VALUE;
-      leader
-          .replica()
-          .readHistory(lastIndex, history, () -> continueAfterRead(() -> fetchInputs(module)));
+      replica.readHistory(lastIndex, history, () -> continueAfterRead(() -> fetchInputs(module)));
     }
 
     private void fetchInputs(ActiveModule module) {
-      leader
-          .replica()
-          .fetchCommands(
-              history.getPositionsWithoutInputs(),
-              payload -> attempt == this && history.addFetchedEntry(payload),
-              () -> continueAfterRead(() -> finishReading(module)));
+      replica.fetchCommands(
+          history.getPositionsWithoutInputs(),
+          payload -> attempt == this && history.addFetchedEntry(payload),
+          () -> continueAfterRead(() -> finishReading(module)));
     }
 
     private void finishReading(ActiveModule module) {
@@ -258,7 +283,7 @@ final class ReplayRun {
       } else {
         nextStep.run();
       }
-      leader.waiting().wakeBlockedQueues();
+      waiting.wakeBlockedQueues();
     }
 
     Task.Progress runStep(Call call, ActiveStream stream) {
@@ -271,7 +296,7 @@ final class ReplayRun {
         throw new PawlException(
             ErrorCode.HISTORY_DAMAGED,
             "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
-                .formatted(leader.partitionId(), history.findDamage()));
+                .formatted(partitionId, history.findDamage()));
       }
       if (!isFromCreation && toUndo == null) {
         fullState = history.skipThroughFirstFullState();
@@ -279,13 +304,13 @@ final class ReplayRun {
           throw new PawlException(
               ErrorCode.HISTORY_EXPIRED,
               "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback, or its configuration is no longer retained"
-                  .formatted(leader.partitionId()));
+                  .formatted(partitionId));
         }
         if (history.getCheckpoints().isEmpty()) {
           throw new PawlException(
               ErrorCode.HISTORY_EXPIRED,
               "nothing was replayed, because the history on the leader of partition "
-                  + leader.partitionId()
+                  + partitionId
                   + " has no callback of this instance whose earlier state is known; history-hours and history-mib limit it");
         }
         instance = new DetachedInstance(fullState == null ? storedState : fullState, storedTimers);
@@ -297,10 +322,7 @@ final class ReplayRun {
         if (!undone.isMergedWithNext()) {
           instance.undo(undone.effects(), /* keepsState= */ fullState != null);
         }
-        leader
-            .loop()
-            .scheduler()
-            .chargeFuel(stream.tenant(), instance.getState().length / Long.BYTES);
+        scheduler.chargeFuel(stream.tenant(), instance.getState().length / Long.BYTES);
         return Task.Progress.YIELDED;
       }
       RecordedCallback next = history.getCheckpoints().peek();
@@ -347,7 +369,7 @@ final class ReplayRun {
       }
       isCallbackRunning = true;
       Task.Progress progress =
-          new DetachedRunner(leader.loop(), stream.tenant(), module)
+          new DetachedRunner(executions, scheduler, stream.tenant(), module)
               .runCallback(
                   instance,
                   invocation,

@@ -5,7 +5,7 @@ import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.PartitionRequest.Instance;
@@ -15,28 +15,35 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Builds one page of a module's instances. Its token is that of an {@link InstanceScan}. */
-public final class InstanceListing {
+final class InstanceListing {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int FUEL_PER_INSTANCE = 500;
 
-  private final LeaderContext leader;
+  private final Scheduler scheduler;
   private final Callbacks callbacks;
+  private final InstanceRequests instanceRequests;
   private final Call call;
   private final String moduleName;
   private final InstanceScan scan;
   private final List<Instance> instances = new ArrayList<>();
   private int pageBytes;
 
-  public InstanceListing(
-      LeaderContext leader, Callbacks callbacks, Call call, ListInstances request) {
-    this.leader = leader;
+  InstanceListing(
+      Scheduler scheduler,
+      Callbacks callbacks,
+      InstanceRequests instanceRequests,
+      InstanceScan scan,
+      Call call,
+      ListInstances request) {
+    this.scheduler = scheduler;
     this.callbacks = callbacks;
+    this.instanceRequests = instanceRequests;
     this.call = call;
     moduleName = request.module();
-    scan = new InstanceScan(leader, request.pageToken());
+    this.scan = scan;
   }
 
-  public Task.Progress runStep(ActiveStream stream) {
+  Task.Progress runStep(ActiveStream stream) {
     ActiveModule module = stream.getModule(moduleName);
     if (scan.isAtEndOfBatch() || pageBytes >= MAX_PAGE_BYTES) {
       call.reserveReply(pageBytes);
@@ -54,13 +61,10 @@ public final class InstanceListing {
     }
     byte[] instance = callbacks.getPrepared(module, key);
     if (Instances.exists(instance)) {
-      instances.add(InstanceRequests.describe(leader, key, instance));
+      instances.add(instanceRequests.describe(key, instance));
       pageBytes += instance.length;
     }
-    leader
-        .loop()
-        .scheduler()
-        .chargeFuel(stream.tenant(), FUEL_PER_INSTANCE + instance.length / Long.BYTES);
+    scheduler.chargeFuel(stream.tenant(), FUEL_PER_INSTANCE + instance.length / Long.BYTES);
     return Task.Progress.DONE;
   }
 }

@@ -6,8 +6,10 @@ import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.PartitionRequest.MigrateInstances;
 import dev.pawl.protocol.PartitionRequest.MigrationCounts;
@@ -17,13 +19,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Converts one page of a module's instances. Its token is that of an {@link InstanceScan}. */
-public final class InstanceMigration {
+final class InstanceMigration {
   private static final int FUEL_PER_INSTANCE = 500;
 
   /** From a page's first instance. It ends expensive conversions before the request times out. */
   private static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private final LeaderContext leader;
+  private final PartitionState state;
+  private final LeaderReadiness readiness;
+  private final Scheduler scheduler;
   private final Callbacks callbacks;
   private final Call call;
   private final MigrateInstances request;
@@ -34,38 +38,46 @@ public final class InstanceMigration {
   /** The layout that the instance in progress had at first, or null between instances. */
   private @Nullable Integer firstLayout;
 
-  public InstanceMigration(
-      LeaderContext leader, Callbacks callbacks, Call call, MigrateInstances request) {
-    this.leader = leader;
+  InstanceMigration(
+      PartitionState state,
+      LeaderReadiness readiness,
+      Scheduler scheduler,
+      Callbacks callbacks,
+      InstanceScan scan,
+      Call call,
+      MigrateInstances request) {
+    this.state = state;
+    this.readiness = readiness;
+    this.scheduler = scheduler;
     this.callbacks = callbacks;
     this.call = call;
     this.request = request;
-    scan = new InstanceScan(leader, request.pageToken());
+    this.scan = scan;
   }
 
-  public Task.Progress runStep(ActiveStream stream) {
+  Task.Progress runStep(ActiveStream stream) {
     ActiveModule module = stream.getModule(request.module(), request.moduleId());
-    boolean isDue = leader.loop().scheduler().getNowNanos() >= deadlineNanos;
+    boolean isDue = scheduler.getNowNanos() >= deadlineNanos;
     boolean isNeeded = hasOtherLayout(module);
     if (firstLayout == null && (!isNeeded || scan.isAtEndOfBatch() || isDue)) {
       call.replyAfterConfirmation(
           new MigrationPage(counts, isNeeded ? scan.createToken() : Bytes.EMPTY));
       return Task.Progress.DONE;
     }
-    return leader.canRunCallbacks()
+    return readiness.canRunCallbacks()
         ? scan.runStep(module.getId(), key -> migrateInstance(stream, module, key))
         : Task.Progress.BLOCKED;
   }
 
   private boolean hasOtherLayout(ActiveModule module) {
     int layout = module.getDefinition().getCurrentVersion().layout();
-    return leader.state().getVersionCounts().listCounts(module.getId()).stream()
+    return state.getVersionCounts().listCounts(module.getId()).stream()
         .anyMatch(count -> module.getUpgradePlan().getLayout(count.getVersion()) != layout);
   }
 
   private Task.Progress migrateInstance(ActiveStream stream, ActiveModule module, Slice key) {
-    leader.loop().scheduler().chargeFuel(stream.tenant(), FUEL_PER_INSTANCE);
-    byte[] instance = leader.state().getInstances().find(module.getId(), key);
+    scheduler.chargeFuel(stream.tenant(), FUEL_PER_INSTANCE);
+    byte[] instance = state.getInstances().find(module.getId(), key);
     if (instance == null) {
       return Task.Progress.BLOCKED;
     }
@@ -82,8 +94,7 @@ public final class InstanceMigration {
       countResult(module, key, targetLayout);
     }
     firstLayout = null;
-    deadlineNanos =
-        Math.min(deadlineNanos, leader.loop().scheduler().getNowNanos() + MAX_PAGE_NANOS);
+    deadlineNanos = Math.min(deadlineNanos, scheduler.getNowNanos() + MAX_PAGE_NANOS);
     return Task.Progress.DONE;
   }
 

@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
@@ -35,11 +36,22 @@ public final class InstanceRequests {
     void run(ActiveStream stream, ActiveModule module, Slice key, byte[] instance);
   }
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final PartitionState state;
+  private final RequestQueue requestQueue;
+  private final StreamDirectory directory;
   private final Callbacks callbacks;
 
-  public InstanceRequests(LeaderContext leader, Callbacks callbacks) {
-    this.leader = leader;
+  public InstanceRequests(
+      int partitionId,
+      PartitionState state,
+      RequestQueue requestQueue,
+      StreamDirectory directory,
+      Callbacks callbacks) {
+    this.partitionId = partitionId;
+    this.state = state;
+    this.requestQueue = requestQueue;
+    this.directory = directory;
     this.callbacks = callbacks;
   }
 
@@ -56,14 +68,14 @@ public final class InstanceRequests {
             call.replyAfterConfirmation(
                 new Instance(
                     request.key(),
-                    leader.state().getPublishedGeneration(instance),
+                    state.getPublishedGeneration(instance),
                     Instances.getModuleVersion(instance),
                     Bytes.EMPTY,
                     List.of()));
             return;
           }
           call.reserveReply(instance.length);
-          call.replyAfterConfirmation(describe(leader, key, instance));
+          call.replyAfterConfirmation(describe(key, instance));
         });
   }
 
@@ -98,13 +110,13 @@ public final class InstanceRequests {
     Etag etag = Etag.parse(condition);
     return Instances.exists(instance)
         && isInLifetime(etag.generation(), instance)
-        && etag.equals(computeEtag(leader, instance, etag.generation()));
+        && etag.equals(computeEtag(instance, etag.generation()));
   }
 
   private boolean isInLifetime(long generation, byte[] instance) {
     return generation >= Instances.getFirstGeneration(instance)
-        && generation <= leader.state().getPublishedGeneration(instance)
-        && !leader.state().getLostPositions().contains(generation);
+        && generation <= state.getPublishedGeneration(instance)
+        && !state.getLostPositions().contains(generation);
   }
 
   void checkGeneration(long expected, byte[] instance) {
@@ -112,7 +124,7 @@ public final class InstanceRequests {
       throw new PawlException(
           ErrorCode.GENERATION_MISMATCH,
           "the instance has generation "
-              + leader.state().getPublishedGeneration(instance)
+              + state.getPublishedGeneration(instance)
               + ", and its lifetime does not include generation "
               + expected);
     }
@@ -131,8 +143,7 @@ public final class InstanceRequests {
       boolean isRead,
       Action action) {
     Slice key = encodeKey(target, keyText);
-    RequestTask.submit(
-        leader,
+    requestQueue.submit(
         call,
         target,
         stream -> {
@@ -166,36 +177,30 @@ public final class InstanceRequests {
   public Slice encodeKey(ActiveStream target, String keyText) {
     Slice key = Slice.of(keyText.getBytes(UTF_8));
     int partition =
-        leader
-            .loop()
-            .directory()
-            .getDefinitions()
-            .getPartitioner()
-            .getPartition(target.id(), key.getArray());
-    if (partition != leader.partitionId() || key.getLength() > Limits.MAX_KEY_BYTES) {
+        directory.getDefinitions().getPartitioner().getPartition(target.id(), key.getArray());
+    if (partition != partitionId || key.getLength() > Limits.MAX_KEY_BYTES) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
-          "the key is too long, or does not belong to partition " + leader.partitionId());
+          "the key is too long, or does not belong to partition " + partitionId);
     }
     return key;
   }
 
-  public static Instance describe(LeaderContext leader, Slice key, byte[] instance) {
-    boolean hasEtags =
-        leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.INSTANCE_ETAGS);
-    long generation = leader.state().getPublishedGeneration(instance);
+  public Instance describe(Slice key, byte[] instance) {
+    boolean hasEtags = directory.getDefinitions().isEnabled(ClusterFeature.INSTANCE_ETAGS);
+    long generation = state.getPublishedGeneration(instance);
     return new Instance(
         key.decodeText(),
         generation,
         Instances.getModuleVersion(instance),
         Instances.viewState(instance, new Slice()).toByteArray(),
         Timers.toList(Instances.viewTimers(instance, new Slice())),
-        hasEtags ? computeEtag(leader, instance, generation).encode() : null);
+        hasEtags ? computeEtag(instance, generation).encode() : null);
   }
 
-  private static Etag computeEtag(LeaderContext leader, byte[] instance, long generation) {
+  private Etag computeEtag(byte[] instance, long generation) {
     return Etag.of(
-        leader.loop().directory().getDefinitions().getPartitioner(),
+        directory.getDefinitions().getPartitioner(),
         Instances.getModuleId(instance),
         generation,
         Instances.viewState(instance, new Slice()).toByteArray());

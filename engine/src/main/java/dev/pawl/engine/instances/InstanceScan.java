@@ -1,11 +1,13 @@
 package dev.pawl.engine.instances;
 
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
+import dev.pawl.replication.Replica;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class InstanceScan {
   private static final int PREFETCH_KEY_COUNT = 64;
 
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final WaitingWork waiting;
   private final long startPosition;
   private byte @Nullable [] lastKey;
   private @Nullable List<Slice> batch;
@@ -31,18 +35,27 @@ public final class InstanceScan {
   private int keyIndex;
 
   /** An empty {@code token} starts a new scan. */
-  InstanceScan(LeaderContext leader, byte[] token) {
-    this.leader = leader;
+  InstanceScan(Replica replica, PartitionState state, WaitingWork waiting, byte[] token) {
+    this.replica = replica;
+    this.state = state;
+    this.waiting = waiting;
     WireReader reader = new WireReader(token);
-    long position = leader.state().getPosition();
+    long position = state.getPosition();
     startPosition = reader.hasRemaining() ? Math.min(reader.readVarint(), position) : position;
     lastKey = reader.hasRemaining() ? reader.readSized() : null;
   }
 
   /** Continues a scan that started at {@code startPosition}, after {@code lastKey} if not null. */
-  public InstanceScan(LeaderContext leader, long startPosition, byte @Nullable [] lastKey) {
-    this.leader = leader;
-    this.startPosition = Math.min(startPosition, leader.state().getPosition());
+  public InstanceScan(
+      Replica replica,
+      PartitionState state,
+      WaitingWork waiting,
+      long startPosition,
+      byte @Nullable [] lastKey) {
+    this.replica = replica;
+    this.state = state;
+    this.waiting = waiting;
+    this.startPosition = Math.min(startPosition, state.getPosition());
     this.lastKey = lastKey;
   }
 
@@ -64,7 +77,7 @@ public final class InstanceScan {
       batch.stream()
           .skip(keyIndex)
           .limit(PREFETCH_KEY_COUNT)
-          .forEach(next -> leader.state().getInstances().find(moduleId, next));
+          .forEach(next -> state.getInstances().find(moduleId, next));
     }
     if (progress != Task.Progress.DONE) {
       return progress;
@@ -93,12 +106,11 @@ public final class InstanceScan {
   }
 
   private void requestBatch(int moduleId) {
-    if (!leader.state().areKeysStored(moduleId, startPosition)) {
-      leader.replica().requestFlush();
+    if (!state.areKeysStored(moduleId, startPosition)) {
+      replica.requestFlush();
     } else if (!isBatchRequested) {
       isBatchRequested = true;
-      leader
-          .state()
+      state
           .getInstances()
           .readStoredKeys(
               moduleId,
@@ -108,7 +120,7 @@ public final class InstanceScan {
                 isLastBatch = storedKeys.isLast();
                 isBatchRequested = false;
                 keyIndex = 0;
-                leader.waiting().wakeBlockedQueues();
+                waiting.wakeBlockedQueues();
               });
     }
   }

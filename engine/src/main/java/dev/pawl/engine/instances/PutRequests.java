@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.runtime.RequestQueue;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.ErrorCode;
@@ -33,32 +37,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces the states of instances, all of a request in one entry, so that it applies at most once.
  */
-public final class PutRequests {
-  private final LeaderContext leader;
+final class PutRequests {
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
+  private final RequestQueue requestQueue;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
   private final InstanceRequests instanceRequests;
   private final StorageQuotas quotas;
   private final InstanceCache instances;
 
-  public PutRequests(
-      LeaderContext leader, InstanceRequests instanceRequests, StorageQuotas quotas) {
-    this.leader = leader;
+  PutRequests(
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      RequestQueue requestQueue,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      InstanceRequests instanceRequests,
+      StorageQuotas quotas) {
+    this.log = log;
+    this.readiness = readiness;
+    this.requestQueue = requestQueue;
+    this.directory = directory;
+    this.scheduler = scheduler;
     this.instanceRequests = instanceRequests;
     this.quotas = quotas;
-    instances = leader.state().getInstances();
+    instances = state.getInstances();
   }
 
-  public void putInstances(Call call, ActiveStream target, PutInstances request) {
+  void putInstances(Call call, ActiveStream target, PutInstances request) {
     int sizeBytes = checkSize(request.instances());
     List<Slice> keys = encodeKeys(target, request.instances());
-    RequestTask.submit(
-        leader, call, target, sizeBytes, stream -> runStep(call, stream, request, keys));
+    requestQueue.submit(call, target, sizeBytes, stream -> runStep(call, stream, request, keys));
   }
 
-  public void findConflicts(Call call, ActiveStream target, FindConflicts request) {
+  void findConflicts(Call call, ActiveStream target, FindConflicts request) {
     int sizeBytes = checkSize(request.instances());
     List<Slice> keys = encodeKeys(target, request.instances());
-    RequestTask.submit(
-        leader,
+    requestQueue.submit(
         call,
         target,
         sizeBytes,
@@ -85,8 +102,7 @@ public final class PutRequests {
   }
 
   private List<Slice> encodeKeys(ActiveStream target, List<InstanceState> states) {
-    if (hasEtags(states)
-        && !leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.INSTANCE_ETAGS)) {
+    if (hasEtags(states) && !directory.getDefinitions().isEnabled(ClusterFeature.INSTANCE_ETAGS)) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "an etag needs cluster version 4; upgrade every node first");
     }
@@ -118,7 +134,7 @@ public final class PutRequests {
       String etag = states.get(index).ifEtag();
       if (etag != null) {
         byte[] instance = getInstance(module, keys.get(index));
-        leader.loop().scheduler().chargeFuel(stream.tenant(), instance.length);
+        scheduler.chargeFuel(stream.tenant(), instance.length);
         if (!instanceRequests.matchesEtag(etag, instance)) {
           indexes.add(index);
         }
@@ -130,20 +146,15 @@ public final class PutRequests {
   private Task.Progress runStep(
       Call call, ActiveStream stream, PutInstances request, List<Slice> keys) {
     ActiveModule module = stream.getModule(request.module(), request.moduleId());
-    if (!requestInstances(module, keys) || !leader.canRunCallbacks()) {
+    if (!requestInstances(module, keys) || !readiness.canRunCallbacks()) {
       return Task.Progress.BLOCKED;
     }
     checkRequest(stream, module, request, keys);
-    leader.log().proposeIfFull();
+    log.proposeIfFull();
     for (int index = 0; index < keys.size(); index++) {
       byte[] state = request.instances().get(index).state();
-      leader
-          .log()
-          .appendPut(stream, module, keys.get(index), getInstance(module, keys.get(index)), state);
-      leader
-          .loop()
-          .scheduler()
-          .chargeCallback(stream.tenant(), 0, CallbackContext.CHECKPOINT_FUEL + state.length);
+      log.appendPut(stream, module, keys.get(index), getInstance(module, keys.get(index)), state);
+      scheduler.chargeCallback(stream.tenant(), 0, CallbackContext.CHECKPOINT_FUEL + state.length);
     }
     call.replyAfterCommit(new Done());
     return Task.Progress.DONE;

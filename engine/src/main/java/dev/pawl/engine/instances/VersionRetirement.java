@@ -7,8 +7,10 @@ import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.instances.VersionCounts;
 import dev.pawl.protocol.ErrorCode;
@@ -20,25 +22,35 @@ import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 
 /** Serves one page of a {@link RetireVersions}. Its token is that of an {@link InstanceScan}. */
-public final class VersionRetirement {
+final class VersionRetirement {
   private static final int FUEL_PER_INSTANCE = 500;
 
-  private final LeaderContext leader;
+  private final PartitionState state;
+  private final LeaderReadiness readiness;
+  private final Scheduler scheduler;
   private final Callbacks callbacks;
   private final Call call;
   private final RetireVersions request;
   private final InstanceScan scan;
 
-  public VersionRetirement(
-      LeaderContext leader, Callbacks callbacks, Call call, RetireVersions request) {
-    this.leader = leader;
+  VersionRetirement(
+      PartitionState state,
+      LeaderReadiness readiness,
+      Scheduler scheduler,
+      Callbacks callbacks,
+      InstanceScan scan,
+      Call call,
+      RetireVersions request) {
+    this.state = state;
+    this.readiness = readiness;
+    this.scheduler = scheduler;
     this.callbacks = callbacks;
     this.call = call;
     this.request = request;
-    scan = new InstanceScan(leader, request.pageToken());
+    this.scan = scan;
   }
 
-  public Task.Progress runStep(ActiveStream stream) {
+  Task.Progress runStep(ActiveStream stream) {
     ActiveModule module = stream.findModule(request.moduleId());
     if (module == null || module.getCurrentVersion() != request.currentVersion()) {
       throw new PawlException(
@@ -46,7 +58,7 @@ public final class VersionRetirement {
           "module " + request.moduleId() + " is not on version " + request.currentVersion());
     }
     List<Integer> numbers =
-        leader.state().getVersionCounts().listCounts(module.getId()).stream()
+        state.getVersionCounts().listCounts(module.getId()).stream()
             .map(VersionCounts.Count::getVersion)
             .toList();
     boolean hasMovableInstance =
@@ -56,7 +68,7 @@ public final class VersionRetirement {
           new VersionsInUse(numbers, hasMovableInstance ? scan.createToken() : Bytes.EMPTY));
       return Task.Progress.DONE;
     }
-    return leader.canRunCallbacks()
+    return readiness.canRunCallbacks()
         ? scan.runStep(module.getId(), key -> moveInstance(stream, module, key))
         : Task.Progress.BLOCKED;
   }
@@ -65,7 +77,7 @@ public final class VersionRetirement {
   private int getSuccessor(ActiveModule module, int version) {
     int resolvedVersion =
         LostVersions.resolveVersion(
-            leader.state(), module.getDefinition(), version, module.getCurrentVersion());
+            state, module.getDefinition(), version, module.getCurrentVersion());
     if (resolvedVersion != version || version >= request.firstKept()) {
       return resolvedVersion;
     }
@@ -77,8 +89,8 @@ public final class VersionRetirement {
   }
 
   private Task.Progress moveInstance(ActiveStream stream, ActiveModule module, Slice key) {
-    leader.loop().scheduler().chargeFuel(stream.tenant(), FUEL_PER_INSTANCE);
-    byte[] instance = leader.state().getInstances().find(module.getId(), key);
+    scheduler.chargeFuel(stream.tenant(), FUEL_PER_INSTANCE);
+    byte[] instance = state.getInstances().find(module.getId(), key);
     if (instance == null) {
       return Task.Progress.BLOCKED;
     } else if (Instances.exists(instance)) {

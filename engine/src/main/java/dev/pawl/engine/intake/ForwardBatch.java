@@ -2,14 +2,17 @@ package dev.pawl.engine.intake;
 
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.forwarding.OutboxWaits;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.runtime.Reply;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.frames.SendResults.Outcome;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +20,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the outcomes of a frame of forwarded messages; see {@link ForwardFrames}. */
-public final class ForwardBatch extends SendBatch {
-  public static final Failure OUTBOX_FULL =
+final class ForwardBatch extends SendBatch {
+  static final Failure OUTBOX_FULL =
       Failure.of(ErrorCode.QUOTA_EXCEEDED, "the outbox of the destination stream is full");
 
   private record MessageId(long outboxId, int streamId, long sequence) {
@@ -29,7 +32,8 @@ public final class ForwardBatch extends SendBatch {
 
   private final ClientSession session;
   private final OutboxWaits waits;
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final PartitionState state;
   private final long requestId;
   private final List<MessageId> messageIds = new ArrayList<>();
   private final WireWriter outcomes = new WireWriter();
@@ -40,12 +44,27 @@ public final class ForwardBatch extends SendBatch {
   private @Nullable MessageId lastRefused;
   private boolean hasOutcomes;
 
-  public ForwardBatch(
-      ClientSession session, byte[] frame, LeaderContext leader, OutboxWaits waits) {
-    super(session, session.getPrincipal(), Frames.getRequestId(frame), leader);
+  ForwardBatch(
+      ClientSession session,
+      byte[] frame,
+      int partitionId,
+      PartitionState state,
+      Scheduler scheduler,
+      Clock clock,
+      EngineMetrics metrics,
+      OutboxWaits waits) {
+    super(
+        session,
+        session.getPrincipal(),
+        Frames.getRequestId(frame),
+        partitionId,
+        scheduler,
+        clock,
+        metrics);
     this.session = session;
     this.waits = waits;
-    this.leader = leader;
+    this.partitionId = partitionId;
+    this.state = state;
     requestId = Frames.getRequestId(frame);
     MessageCursor message = new MessageCursor().wrap(frame, Frames.HEADER_BYTES, frame.length);
     while (message.advance()) {
@@ -98,8 +117,8 @@ public final class ForwardBatch extends SendBatch {
   public Reply takeReply() {
     writeLastApplied();
     WireWriter frame =
-        Frames.writeHeader(new WireWriter(), Frames.SEND_RESULT, requestId, leader.partitionId());
-    long position = leader.state().getPosition();
+        Frames.writeHeader(new WireWriter(), Frames.SEND_RESULT, requestId, partitionId);
+    long position = state.getPosition();
     writeOutcome(frame, new MessageId(ForwardFrames.POSITION_OUTCOME, 0, position), true, Set.of());
     frame.writeRaw(outcomes.toByteArray(), 0, outcomes.getSize());
     Reply reply = new Reply(session, frame.toByteArray());

@@ -7,21 +7,21 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.forwarding.ForwardSession;
-import dev.pawl.engine.forwarding.Forwarder;
 import dev.pawl.engine.forwarding.OutboxWaits;
 import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.guest.ExecutionRouter;
+import dev.pawl.engine.intake.Deduplicator.Verdict;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Prefetcher;
-import dev.pawl.engine.state.instances.Instances;
-import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.timers.StreamOutages;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -29,12 +29,13 @@ import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Principal.Role;
-import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.frames.SendResults.Outcome;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * Takes a message from its SEND frame to its outcome: checks, deduplication, callbacks, one record.
  * A message that cannot run at once is copied to its stream's queue, and the next one goes on.
  */
-public final class Intake {
+final class Intake {
   /**
    * A new stream reaches the nodes' catalogs one after another. For this long after its arrival, a
    * message that sends to an unknown stream waits instead of trapping.
@@ -66,17 +67,24 @@ public final class Intake {
           ErrorCode.QUOTA_EXCEEDED,
           "forwarded messages have taken the tenant past its instance-count, timer-count or state-bytes, so messages that forward are refused; raise that quota, delete instances, or stop sending until timers have expired them");
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
+  private final LeaderReadiness readiness;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final Clock clock;
+  private final EngineMetrics metrics;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
   private final StreamOutages outages;
   private final ProgressWatchdog watchdog;
-  private final SourceCheck sourceCheck;
-  private final SequenceCheck sequenceCheck;
+  private final ProducerDeduplicator producerDeduplicator;
+  private final Deduplicator keyDeduplicator;
+  private final Deduplicator outboxDeduplicator;
   private final OutboxWaits outboxWaits;
-  private final ProducerSequences marks;
-  private final StreamDirectory directory;
-  private final Scheduler scheduler;
   private final Prefetcher prefetcher;
   private final MessageChunk chunk;
   private final MessageCursor arriving = new MessageCursor();
@@ -90,33 +98,50 @@ public final class Intake {
   /** Whether the current message was applied, and changed nothing that its admission checked. */
   private boolean isAdmissionValid;
 
-  public Intake(
-      LeaderContext leader,
+  Intake(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      WaitingWork waiting,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      Clock clock,
+      EngineMetrics metrics,
       Callbacks callbacks,
       StorageQuotas quotas,
-      Forwarder forwarder,
+      OutboxWaits outboxWaits,
+      SourceFilters filters,
       StreamOutages outages,
       ProgressWatchdog watchdog) {
     this.watchdog = watchdog;
     this.outages = outages;
-    this.leader = leader;
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.waiting = waiting;
+    this.readiness = readiness;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.metrics = metrics;
     this.callbacks = callbacks;
     this.quotas = quotas;
-    outboxWaits = forwarder.getWaits();
-    sourceCheck = new SourceCheck(leader, quotas);
-    marks = leader.state().getMarks();
-    directory = leader.loop().directory();
-    sequenceCheck = new SequenceCheck(leader.state().getInstances(), directory);
-    prefetcher = new Prefetcher(leader.state());
-    chunk = new MessageChunk(prefetcher, leader.state().getInstances(), directory);
-    scheduler = leader.loop().scheduler();
+    this.outboxWaits = outboxWaits;
+    producerDeduplicator = new ProducerDeduplicator(state, log, directory, quotas, filters);
+    keyDeduplicator = new KeyDeduplicator(state, log, directory, quotas);
+    outboxDeduplicator = new OutboxDeduplicator(state, log, directory, quotas);
+    prefetcher = new Prefetcher(state);
+    chunk = new MessageChunk(prefetcher, state.getInstances(), directory);
   }
 
   /**
    * Takes a SEND frame, whose last messages may wait for {@link #runChunk}. If it throws, no
    * message of the frame is applied.
    */
-  public void onSend(ClientSession session, byte[] frame) {
+  void onSend(ClientSession session, byte[] frame) {
     Principal principal = session.getPrincipal();
     principal.require(Role.SEND, principal.tenantId());
     Partitioner partitioner = directory.getDefinitions().getPartitioner();
@@ -127,23 +152,31 @@ public final class Intake {
     }
     SendBatch batch =
         session instanceof ForwardSession
-            ? new ForwardBatch(session, frame, leader, outboxWaits)
-            : new SendBatch(session, principal, Frames.getRequestId(frame), leader);
+            ? new ForwardBatch(
+                session, frame, partitionId, state, scheduler, clock, metrics, outboxWaits)
+            : new SendBatch(
+                session,
+                principal,
+                Frames.getRequestId(frame),
+                partitionId,
+                scheduler,
+                clock,
+                metrics);
     arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
     for (int ordinal = 0; arriving.advance(); ordinal++) {
-      chunk.add(batch, ordinal, arriving);
+      chunk.add(batch, ordinal, arriving, getDeduplicator(batch, arriving));
       if (chunk.isFull()) {
         runChunk();
       }
     }
   }
 
-  public boolean hasChunk() {
+  boolean hasChunk() {
     return chunk.getCount() > 0;
   }
 
   /** Runs or queues all messages that have arrived. */
-  public void runChunk() {
+  void runChunk() {
     if (!hasChunk()) {
       return;
     }
@@ -156,7 +189,7 @@ public final class Intake {
       isAdmissionValid = false;
       onMessage(stream, chunk.getBatch(index), chunk.getOrdinal(index));
       index++;
-      if (isAdmissionValid && chunk.isSuccessor(index) && leader.canRunCallbacks()) {
+      if (isAdmissionValid && chunk.isSuccessor(index) && readiness.canRunCallbacks()) {
         index = runSuccessors(requireNonNull(stream), index);
       }
     }
@@ -170,7 +203,6 @@ public final class Intake {
    * @return the index of the first message that has not run
    */
   private int runSuccessors(ActiveStream stream, int firstIndex) {
-    LeaderLog log = leader.log();
     long sequence = message.getSequence();
     int checksum = message.getChecksum();
     Execution unlogged = null;
@@ -180,7 +212,8 @@ public final class Intake {
         index++) {
       advanceMessage();
       keyHash = chunk.getKeyHash(index);
-      if (isFiltered(stream) || !callbacks.findCurrentInstances(stream, keyHash, key)) {
+      if (producerDeduplicator.isFiltered(stream, message)
+          || !callbacks.findCurrentInstances(stream, keyHash, key)) {
         break;
       }
       Execution execution = callbacks.startMessage(stream, key, payload, ExecutionRouter.NO_HOPS);
@@ -197,13 +230,13 @@ public final class Intake {
     SendBatch batch = chunk.getBatch(firstIndex);
     batch.repeatLastOutcome(index - firstIndex);
     if (unlogged != null) {
-      logOrSuspend(stream, batch, chunk.getOrdinal(index++), null, null, unlogged);
+      logOrSuspend(stream, batch, chunk.getOrdinal(index++), null, unlogged);
     }
     return index;
   }
 
   /** Gives {@code failure} to the messages that have not run. */
-  public void failChunk(Failure failure) {
+  void failChunk(Failure failure) {
     for (int index = 0; index < chunk.getCount(); index++) {
       addOutcome(chunk.getBatch(index), chunk.getOrdinal(index), Outcome.REJECTED, failure);
     }
@@ -217,10 +250,10 @@ public final class Intake {
             message.getArray(),
             message.getKeyOffset(),
             message.getKeyLength());
-    if (partition != leader.partitionId()) {
+    if (partition != partitionId) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
-          "a key of partition " + partition + " was sent to partition " + leader.partitionId());
+          "a key of partition " + partition + " was sent to partition " + partitionId);
     }
   }
 
@@ -238,26 +271,31 @@ public final class Intake {
     Failure violation = MessageLimits.check(message, key);
     if (violation != null) {
       reject(stream, batch, ordinal, violation);
-    } else if (leader.waiting().hasMessages(stream.id())
+    } else if (waiting.hasMessages(stream.id())
         || !scheduler.canRun(stream.tenant())
         || decideOutcome(stream, batch, ordinal, null) != Task.Progress.DONE) {
-      requestRows(stream);
+      requestRows(stream, batch);
       enqueueMessage(stream, batch, ordinal);
     }
   }
 
-  /** Starts to load what the current message needs. */
-  private void requestRows(ActiveStream stream) {
-    callbacks.requestInstances(stream, key);
-    if (message.isSequenced() && !leader.state().getInstances().isComplete()) {
-      sequenceCheck.findRow(message);
+  private Deduplicator getDeduplicator(SendBatch batch, MessageCursor message) {
+    if (message.isSequenced()) {
+      return keyDeduplicator;
     }
+    return batch.isForwarded() ? outboxDeduplicator : producerDeduplicator;
+  }
+
+  /** Starts to load what the current message needs. */
+  private void requestRows(ActiveStream stream, SendBatch batch) {
+    callbacks.requestInstances(stream, key);
+    getDeduplicator(batch, message).requestRows(message);
   }
 
   private WaitingMessage enqueueMessage(ActiveStream stream, SendBatch batch, int ordinal) {
     byte[] copy = Arrays.copyOfRange(message.getArray(), message.getStart(), message.getEnd());
     WaitingMessage task = new WaitingMessage(stream, batch, ordinal, copy, keyHash);
-    leader.waiting().add(WaitingWork.Kind.MESSAGES, stream, task);
+    waiting.add(WaitingWork.Kind.MESSAGES, stream, task);
     return task;
   }
 
@@ -268,48 +306,23 @@ public final class Intake {
    */
   private Task.Progress decideOutcome(
       ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
-    if (!leader.canRunCallbacks(stream)) {
+    if (!readiness.canRunCallbacks(stream)) {
       outages.updateOutage(stream);
       if (stream.definition().isHeldAfterLoss()) {
         reject(stream, batch, ordinal, stream.describeHoldAfterLoss());
         return Task.Progress.DONE;
-      } else if (leader.replica().isOutOfSpace()) {
+      } else if (replica.isOutOfSpace()) {
         reject(stream, batch, ordinal, VOLUME_FULL);
         return Task.Progress.DONE;
       }
       return Task.Progress.BLOCKED;
     }
     Tenant tenant = stream.tenant();
-    byte[] sequenceRow = null;
-    Failure rejection;
-    boolean isDuplicate;
-    if (message.isSequenced()) {
-      sequenceRow = sequenceCheck.findRow(message);
-      if (sequenceRow == null) {
-        return Task.Progress.BLOCKED;
-      }
-      isDuplicate = sequenceCheck.isDuplicate(message, sequenceRow);
-      rejection = isDuplicate ? null : sequenceCheck.checkMessage(leader.log(), stream, message);
-      if (rejection == null && !Instances.exists(sequenceRow)) {
-        rejection = quotas.checkNewSequenceRow(tenant);
-      }
-    } else if (batch.isForwarded()) {
-      long markedSequence = marks.getForwardedSequence(stream.id(), message.getSourceId());
-      isDuplicate = message.getSequence() <= markedSequence;
-      rejection = sourceCheck.checkForwarded(message, tenant, markedSequence);
-    } else {
-      int mark = sourceCheck.findOrOpenMark(message, tenant);
-      rejection = sourceCheck.checkMessage(message, tenant, mark);
-      isDuplicate =
-          rejection == null
-              && mark != ProducerSequences.NO_SLOT
-              && message.getSequence() <= marks.getSequence(mark);
-      if (rejection == null && !isDuplicate && isFiltered(stream)) {
-        isDuplicate = true;
-        sourceCheck.moveMark(stream, message);
-      }
-    }
-    if (isDuplicate) {
+    Verdict verdict = getDeduplicator(batch, message).checkMessage(stream, message);
+    Failure rejection = verdict.rejection();
+    if (verdict.kind() == Verdict.Kind.BLOCKED) {
+      return Task.Progress.BLOCKED;
+    } else if (verdict.kind() == Verdict.Kind.DUPLICATE) {
       tenant.getMetrics().duplicates().add(1);
       addOutcome(batch, ordinal, Outcome.DUPLICATE, null);
       return Task.Progress.DONE;
@@ -334,13 +347,7 @@ public final class Intake {
       reject(stream, batch, ordinal, rejection);
       return Task.Progress.DONE;
     }
-    return runCallbacks(stream, batch, ordinal, sequenceRow, task);
-  }
-
-  private boolean isFiltered(ActiveStream stream) {
-    return stream.definition().isRestored()
-        && Sources.isNamed(message.getSourceId())
-        && new SourceFilters(leader).isFiltered(message);
+    return runCallbacks(stream, batch, ordinal, task);
   }
 
   private @Nullable Failure checkForwardedQuotas(ActiveStream stream) {
@@ -365,27 +372,21 @@ public final class Intake {
             .formatted(path, path));
   }
 
-  /** {@code sequenceRow} is null unless the message is sequenced. */
   private Task.Progress runCallbacks(
-      ActiveStream stream,
-      SendBatch batch,
-      int ordinal,
-      byte @Nullable [] sequenceRow,
-      @Nullable WaitingMessage task) {
-    leader.log().proposeIfFull();
+      ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
+    log.proposeIfFull();
     Execution execution = callbacks.startMessage(stream, key, payload, getHopCount(stream, batch));
-    return logOrSuspend(stream, batch, ordinal, sequenceRow, task, execution);
+    return logOrSuspend(stream, batch, ordinal, task, execution);
   }
 
   private Task.Progress logOrSuspend(
       ActiveStream stream,
       SendBatch batch,
       int ordinal,
-      byte @Nullable [] sequenceRow,
       @Nullable WaitingMessage task,
       Execution execution) {
     if (execution.isFinished() && !mustAwaitCatalog(batch, execution)) {
-      logMessage(stream, batch, ordinal, sequenceRow, execution);
+      logMessage(stream, batch, ordinal, execution);
       return Task.Progress.DONE;
     }
     // The message stays first in its queue, from which it runs again if the execution is abandoned.
@@ -394,9 +395,10 @@ public final class Intake {
       first.incompleteRevision = directory.getRevision();
       return task == null ? Task.Progress.DONE : Task.Progress.BLOCKED;
     }
+    Deduplicator.Resumption resumption = getDeduplicator(batch, message).suspendMessage();
     callbacks.suspend(
-        stream, execution, () -> first.onExecutionFinished(stream, sequenceRow, execution));
-    leader.waiting().onMessageSuspended(stream.id());
+        stream, execution, () -> first.onExecutionFinished(stream, resumption, execution));
+    waiting.onMessageSuspended(stream.id());
     return task == null ? Task.Progress.DONE : Task.Progress.YIELDED;
   }
 
@@ -408,28 +410,18 @@ public final class Intake {
     return scheduler.getNowNanos() - batch.getArrivalNanos() < CATALOG_DELAY_NANOS;
   }
 
-  private void logMessage(
-      ActiveStream stream,
-      SendBatch batch,
-      int ordinal,
-      byte @Nullable [] sequenceRow,
-      Execution execution) {
+  private void logMessage(ActiveStream stream, SendBatch batch, int ordinal, Execution execution) {
     Failure refusal = execution.hasSent() ? checkSends(stream, batch) : null;
     if (refusal != null) {
       reject(stream, batch, ordinal, refusal);
       return;
     }
     stream.tenant().chargeMessage(scheduler.getNowNanos());
-    if (batch.isForwarded()) {
-      leader.log().appendForwardedMessage(stream, message, execution);
-    } else if (sequenceRow == null) {
-      sourceCheck.moveMark(stream, message);
-      leader.log().appendMessage(stream, keyHash, execution);
-      // In a rollout, admission depends on the key.
-      isAdmissionValid = execution.isStateOnly() && !stream.hasRollout();
-    } else {
-      sequenceCheck.logMessage(leader.log(), stream, message, sequenceRow, execution);
-    }
+    Deduplicator deduplicator = getDeduplicator(batch, message);
+    deduplicator.logMessage(stream, message, keyHash, execution);
+    // In a rollout, admission depends on the key.
+    isAdmissionValid =
+        deduplicator == producerDeduplicator && execution.isStateOnly() && !stream.hasRollout();
     watchdog.onMessageApplied();
     addOutcome(batch, ordinal, Outcome.APPLIED, null);
   }
@@ -451,10 +443,7 @@ public final class Intake {
   }
 
   private void addRejection(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
-    leader
-        .loop()
-        .metrics()
-        .recordRejection(tenant.getMetrics(), rejection, scheduler.getNowNanos());
+    metrics.recordRejection(tenant.getMetrics(), rejection, scheduler.getNowNanos());
     addOutcome(batch, ordinal, Outcome.REJECTED, rejection);
   }
 
@@ -467,7 +456,7 @@ public final class Intake {
   }
 
   /** Drops the references to the last frame, which every leader would otherwise keep in memory. */
-  public void releaseFrame() {
+  void releaseFrame() {
     arriving.wrap(Bytes.EMPTY, 0, 0);
     message.wrap(Bytes.EMPTY, 0, 0);
     key.clear();
@@ -475,12 +464,12 @@ public final class Intake {
   }
 
   /** Passes all outcomes so far to the commit gate. */
-  public void releaseOutcomes() {
+  void releaseOutcomes() {
     for (SendBatch batch : batchesWithOutcomes) {
       if (batch.needsConfirmation()) {
-        leader.log().releaseAfterConfirmation(batch.takeReply());
+        log.releaseAfterConfirmation(batch.takeReply());
       } else {
-        leader.log().releaseAfterCommit(batch.takeReply());
+        log.releaseAfterCommit(batch.takeReply());
       }
     }
     batchesWithOutcomes.clear();
@@ -516,29 +505,18 @@ public final class Intake {
       keyHash = encodedKeyHash;
     }
 
-    /**
-     * While it was suspended, the message may have timed out, or its source may have been fenced.
-     * Its key's sequences may have left memory. Only the tenant's own work, which has waited,
-     * changes those or a mark of forwarded messages.
-     */
+    /** While it was suspended, the message may have timed out. */
     void onExecutionFinished(
-        ActiveStream stream, byte @Nullable [] sequenceRow, Execution execution) {
+        ActiveStream stream, Deduplicator.Resumption resumption, Execution execution) {
       if (hasOutcome || mustAwaitCatalog(batch, execution)) {
         incompleteRevision = directory.getRevision();
         return;
       }
       makeCurrent();
-      Failure rejection = null;
-      if (sequenceRow != null) {
-        leader.state().getInstances().restore(sequenceRow);
-        sequenceCheck.computeDigest(message);
-      } else if (!batch.isForwarded()) {
-        int mark = marks.find(stream.id(), message.getSourceId());
-        rejection = sourceCheck.checkMessage(message, tenant, mark);
-      }
+      Failure rejection = resumption.resume(stream, message);
       if (rejection == null) {
         hasOutcome = true;
-        logMessage(stream, batch, ordinal, sequenceRow, execution);
+        logMessage(stream, batch, ordinal, execution);
       } else {
         fail(rejection);
       }
@@ -562,11 +540,11 @@ public final class Intake {
 
     @Override
     public void prefetchInstances() {
-      if (leader.state().getInstances().canExtendLoad()) {
+      if (state.getInstances().canExtendLoad()) {
         makeCurrent();
         ActiveStream stream = directory.find(message.getStreamId());
         if (stream != null) {
-          requestRows(stream);
+          requestRows(stream, batch);
         }
       }
     }

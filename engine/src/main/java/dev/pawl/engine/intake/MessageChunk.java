@@ -8,7 +8,6 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.instances.InstanceCache;
-import dev.pawl.engine.state.sources.SequenceRows;
 import dev.pawl.protocol.frames.MessageCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +20,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Besides what a {@link Prefetcher} reads, it reads each message's stream, tenant and modules.
  * With thousands of tenants, most of those have left the CPU cache since their last message.
  */
-public final class MessageChunk {
+final class MessageChunk {
   /** Larger messages gain nothing from waiting for others. */
   private static final int FULL_BYTES = 64 << 10;
 
   private final Prefetcher prefetcher;
   private final InstanceCache instances;
   private final StreamDirectory directory;
-  private final SequenceCheck sequenceCheck;
   private final Slice key = new Slice();
   private final List<SendBatch> batches = new ArrayList<>();
   private final List<byte[]> frames = new ArrayList<>();
@@ -46,15 +44,14 @@ public final class MessageChunk {
   @SuppressWarnings("unused")
   private long sink;
 
-  public MessageChunk(Prefetcher prefetcher, InstanceCache instances, StreamDirectory directory) {
+  MessageChunk(Prefetcher prefetcher, InstanceCache instances, StreamDirectory directory) {
     this.prefetcher = prefetcher;
     this.instances = instances;
     this.directory = directory;
-    sequenceCheck = new SequenceCheck(instances, directory);
   }
 
   /** Adds the message with {@code ordinal} in the frame of {@code batch}. */
-  public void add(SendBatch batch, int ordinal, MessageCursor message) {
+  void add(SendBatch batch, int ordinal, MessageCursor message, Deduplicator deduplicator) {
     if (ordinal == 0 || count == 0) {
       batches.add(batch);
       frames.add(message.getArray());
@@ -70,29 +67,22 @@ public final class MessageChunk {
             && count > 0
             && message.isNextOfSource(offsets[count - 1])
             && MessageLimits.check(message, key) == null;
-    if (!successorFlags[count]) {
-      prefetchDeduplication(batch, message);
+    if (!successorFlags[count]
+        && (message.isSequenced()
+            || startsStream(count)
+            || message.getSourceId() != lastSourceId)) {
+      lastSourceId = message.getSourceId();
+      deduplicator.prefetch(prefetcher, message);
     }
     sizeBytes += message.getEnd() - message.getStart();
     count++;
-  }
-
-  private void prefetchDeduplication(SendBatch batch, MessageCursor message) {
-    if (message.isSequenced()) {
-      prefetcher.addInstance(
-          instances.computeKeyHash(sequenceCheck.computeDigest(message)),
-          SequenceRows.getOwnerId(streamIds[count]));
-    } else if (startsStream(count) || message.getSourceId() != lastSourceId) {
-      lastSourceId = message.getSourceId();
-      prefetcher.addMark(batch.isForwarded() ? -streamIds[count] : streamIds[count], lastSourceId);
-    }
   }
 
   /**
    * Returns whether there is a valid message at {@code index} that follows the one before it both
    * in their frame and in their source. If that one was applied, so may this one be.
    */
-  public boolean isSuccessor(int index) {
+  boolean isSuccessor(int index) {
     return index < count && successorFlags[index];
   }
 
@@ -100,16 +90,16 @@ public final class MessageChunk {
     return index == 0 || streamIds[index] != streamIds[index - 1];
   }
 
-  public boolean isFull() {
+  boolean isFull() {
     return count == MESSAGE_COUNT || sizeBytes >= FULL_BYTES;
   }
 
-  public int getCount() {
+  int getCount() {
     return count;
   }
 
   /** Returns each message's stream, or null if there is none, after prefetching for all. */
-  public @Nullable ActiveStream[] resolveStreams() {
+  @Nullable ActiveStream[] resolveStreams() {
     // A new array takes references without a fence.
     @Nullable ActiveStream[] streams = new ActiveStream[count];
     for (int index = 0; index < count; index++) {
@@ -139,24 +129,24 @@ public final class MessageChunk {
   }
 
   /** Positions {@code message} before the message at {@code index}. */
-  public void openMessage(int index, MessageCursor message) {
+  void openMessage(int index, MessageCursor message) {
     byte[] frame = frames.get(frameIndexes[index]);
     message.wrap(frame, offsets[index], frame.length);
   }
 
-  public SendBatch getBatch(int index) {
+  SendBatch getBatch(int index) {
     return batches.get(frameIndexes[index]);
   }
 
-  public int getOrdinal(int index) {
+  int getOrdinal(int index) {
     return ordinals[index];
   }
 
-  public long getKeyHash(int index) {
+  long getKeyHash(int index) {
     return keyHashes[index];
   }
 
-  public void clear() {
+  void clear() {
     batches.clear();
     frames.clear();
     key.clear();

@@ -8,11 +8,11 @@ import dev.pawl.protocol.values.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of a message that do not depend on any state. */
-public final class MessageLimits {
+final class MessageLimits {
   private MessageLimits() {}
 
   /** Returns the limit that a message breaks, or null. */
-  public static @Nullable Failure check(MessageCursor message, Slice key) {
+  static @Nullable Failure check(MessageCursor message, Slice key) {
     if (key.getLength() > Limits.MAX_KEY_BYTES) {
       return describeSize("key", key.getLength(), Limits.MAX_KEY_BYTES);
     }

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * Detects a leader whose messages keep timing out in their queues while it applies none, whatever
  * the cause. The result outlasts the term, so that the leadership does not return at once.
  */
-public final class ProgressWatchdog {
+final class ProgressWatchdog {
   /** For how long messages must time out. The first has waited for 5 s before that. */
   private static final long DETECTION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -30,7 +30,7 @@ public final class ProgressWatchdog {
     lastTimeoutNanos = nowNanos;
   }
 
-  public boolean isStuck(long nowNanos) {
+  boolean isStuck(long nowNanos) {
     return hasRecentTimeout(nowNanos) && lastTimeoutNanos - firstTimeoutNanos >= DETECTION_NANOS;
   }
 

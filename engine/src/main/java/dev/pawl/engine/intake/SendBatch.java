@@ -1,7 +1,8 @@
 package dev.pawl.engine.intake;
 
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.runtime.Reply;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
@@ -9,16 +10,19 @@ import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.SendResults;
 import dev.pawl.protocol.frames.SendResults.Outcome;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the outcomes of one SEND frame's messages, which need not be decided together. */
-public class SendBatch {
+class SendBatch {
   private final ClientSession session;
   private final Principal principal;
   private final long requestId;
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Clock clock;
+  private final EngineMetrics metrics;
   private final long arrivalNanos;
   private final WireWriter results = new WireWriter();
   private int acknowledgedCount;
@@ -28,17 +32,25 @@ public class SendBatch {
   private Outcome runOutcome = Outcome.APPLIED;
   private @Nullable Failure runRejection;
 
-  public SendBatch(
-      ClientSession session, Principal principal, long requestId, LeaderContext leader) {
+  SendBatch(
+      ClientSession session,
+      Principal principal,
+      long requestId,
+      int partitionId,
+      Scheduler scheduler,
+      Clock clock,
+      EngineMetrics metrics) {
     this.principal = principal;
     this.session = session;
     this.requestId = requestId;
-    this.leader = leader;
-    arrivalNanos = leader.loop().scheduler().getNowNanos();
+    this.partitionId = partitionId;
+    this.clock = clock;
+    this.metrics = metrics;
+    arrivalNanos = scheduler.getNowNanos();
   }
 
   /** Returns whether the messages come from an outbox, and not from a client. */
-  public final boolean isForwarded() {
+  final boolean isForwarded() {
     return this instanceof ForwardBatch;
   }
 
@@ -51,7 +63,7 @@ public class SendBatch {
   }
 
   /** Returns whether some outcomes are yet to be taken by {@link #takeReply}. */
-  public boolean hasOutcomes() {
+  boolean hasOutcomes() {
     return runLength > 0;
   }
 
@@ -60,7 +72,7 @@ public class SendBatch {
     return needsConfirmation;
   }
 
-  public void addOutcome(int ordinal, Outcome outcome, @Nullable Failure rejection) {
+  void addOutcome(int ordinal, Outcome outcome, @Nullable Failure rejection) {
     if (runLength > 0
         && (ordinal != runStart + runLength
             || outcome != runOutcome
@@ -89,14 +101,14 @@ public class SendBatch {
 
   private void writeRun() {
     if (results.getSize() == 0) {
-      Frames.writeHeader(results, Frames.SEND_RESULT, requestId, leader.partitionId());
+      Frames.writeHeader(results, Frames.SEND_RESULT, requestId, partitionId);
     }
     SendResults.writeRun(results, runStart, runLength, runOutcome, runRejection);
     runLength = 0;
   }
 
   /** Returns the outcomes since the last call, as a reply for the commit gate. */
-  public Reply takeReply() {
+  Reply takeReply() {
     writeRun();
     int messageCount = acknowledgedCount;
     Reply reply =
@@ -104,8 +116,8 @@ public class SendBatch {
           @Override
           public void onCommitted() {
             super.onCommitted();
-            long latencyNanos = leader.loop().clock().getMonotonicNanos() - arrivalNanos;
-            leader.loop().metrics().recordAcks(latencyNanos / 1000, messageCount);
+            long latencyNanos = clock.getMonotonicNanos() - arrivalNanos;
+            metrics.recordAcks(latencyNanos / 1000, messageCount);
           }
         };
     results.truncate(0);

@@ -1,7 +1,6 @@
 package dev.pawl.engine.intake;
 
 import dev.pawl.engine.directory.StreamDirectory;
-import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SourceGaps;
 import dev.pawl.protocol.Partitioner;
@@ -15,10 +14,6 @@ import java.util.List;
 
 /** Finds the {@link SourceFilter}s of named sources in restored streams. */
 record SourceFilters(ProducerSequences marks, SourceGaps gaps, StreamDirectory directory) {
-  SourceFilters(LeaderContext leader) {
-    this(leader.state().getMarks(), leader.state().getSourceGaps(), leader.loop().directory());
-  }
-
   /** Returns whether the backup of a restored stream had applied this message. */
   boolean isFiltered(MessageCursor message) {
     int streamId = message.getStreamId();

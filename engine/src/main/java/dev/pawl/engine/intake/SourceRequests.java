@@ -3,19 +3,23 @@ package dev.pawl.engine.intake;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SourceNames;
 import dev.pawl.engine.timers.StreamOutages;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.DeleteSource;
+import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.ListedSource;
 import dev.pawl.protocol.PartitionRequest.ListedSources;
@@ -31,51 +35,59 @@ import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.node.Definitions;
 import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Issues epochs, opens named sources, and claims idempotency keys. */
-public final class SourceRequests {
+final class SourceRequests {
   private static final int STREAM_MARK_BYTES = 32;
 
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final StreamDirectory directory;
   private final SourceFilters filters;
   private final StorageQuotas quotas;
   private final StreamOutages outages;
 
-  public SourceRequests(LeaderContext leader, StorageQuotas quotas, StreamOutages outages) {
+  SourceRequests(
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      StreamDirectory directory,
+      StorageQuotas quotas,
+      StreamOutages outages,
+      SourceFilters filters) {
     this.outages = outages;
-    this.leader = leader;
-    filters = new SourceFilters(leader);
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.directory = directory;
+    this.filters = filters;
     this.quotas = quotas;
   }
 
-  public void issueEpoch(Call call) {
-    if (leader.log().readElapsedMillis() > leader.state().getElapsedMillis()) {
-      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+  void issueEpoch(Call call) {
+    if (log.readElapsedMillis() > state.getElapsedMillis()) {
+      log.append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
     }
-    call.replyAfterCommit(new SourceEpoch(leader.state().getElapsedMillis()));
+    call.replyAfterCommit(new SourceEpoch(state.getElapsedMillis()));
   }
 
   /** Fences the source's older producers, and answers with the mark to resume from. */
-  public void openSource(Call call, ActiveStream stream, OpenSource request) {
+  void openSource(Call call, ActiveStream stream, OpenSource request) {
     requireNamedSource(request.sourceId(), request.epoch());
-    ProducerSequences marks = leader.state().getMarks();
+    ProducerSequences marks = state.getMarks();
     int mark = findMarkWithinQuota(stream, request.sourceId());
     // Logged even if the epoch stays, so that the commit confirms this leader.
     long epoch =
         mark == ProducerSequences.NO_SLOT
             ? request.epoch()
             : Math.max(request.epoch(), marks.getEpoch(mark));
-    leader
-        .log()
-        .append(
-            RecordType.OPEN_SOURCE,
-            stream.tenant().getId(),
-            stream.id(),
-            request.sourceId(),
-            epoch);
+    log.append(
+        RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), request.sourceId(), epoch);
     keepName(call, request.sourceId(), request.name());
     mark = marks.find(stream.id(), request.sourceId());
     call.replyAfterCommit(
@@ -85,21 +97,23 @@ public final class SourceRequests {
             marks.getChecksum(mark),
             getHistoryEpoch(),
             filters.listFilters(stream.id(), request.sourceId()),
-            leader.state().getSourceGaps().listGaps(stream.id(), request.sourceId()),
-            leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)));
+            state.getSourceGaps().listGaps(stream.id(), request.sourceId()),
+            directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)));
   }
 
-  /** Lets the messages of a producer that has to retry go before the stream's timers. */
-  public void holdTimers(ActiveStream stream) {
-    outages.onRefusal(stream);
-  }
-
-  public void openMarks(Call call, OpenMarks request) {
+  void openMarks(Call call, OpenMarks request) {
+    if (request.streamId() != PartitionRequest.ALL_STREAMS) {
+      ActiveStream target = directory.authorize(request.streamId(), call.getPrincipal());
+      if (request.isRetry()) {
+        // The producer has to retry, so its messages go before the stream's timers.
+        outages.onRefusal(target);
+      }
+    }
     requireNamedSource(request.sourceId(), request.epoch());
-    ProducerSequences marks = leader.state().getMarks();
-    Definitions definitions = leader.loop().directory().getDefinitions();
+    ProducerSequences marks = state.getMarks();
+    Definitions definitions = directory.getDefinitions();
     List<StreamState> streams =
-        leader.state().getStreams().select(request.streamId()).stream()
+        state.getStreams().select(request.streamId()).stream()
             .filter(stream -> !definitions.isRestoring(stream.getId()))
             .filter(stream -> call.getPrincipal().canReach(stream.getTenantId()))
             .filter(
@@ -120,7 +134,7 @@ public final class SourceRequests {
               filters.listFilters(stream.getId(), request.sourceId())));
       highestEpoch = Math.max(highestEpoch, marks.getEpoch(mark));
       if (marks.getEpoch(mark) < request.epoch()) {
-        leader.log().append(RecordType.OPEN_SOURCE, stream, request.sourceId(), request.epoch());
+        log.append(RecordType.OPEN_SOURCE, stream, request.sourceId(), request.epoch());
       }
     }
     call.replyAfterConfirmation(
@@ -128,10 +142,13 @@ public final class SourceRequests {
             opened, highestEpoch, getHistoryEpoch(), definitions.getFinishedStreamId()));
   }
 
+  void reportHistoryEpoch(Call call) {
+    call.replyAfterCommit(new HistoryEpoch(getHistoryEpoch(), log.readTimeMillis()));
+  }
+
   /** Returns a number that changes whenever acknowledged messages may have been lost. */
-  public long getHistoryEpoch() {
-    return leader.replica().getHistoryEpoch()
-        + leader.loop().directory().getDefinitions().getRestoreEpoch();
+  private long getHistoryEpoch() {
+    return replica.getHistoryEpoch() + directory.getDefinitions().getRestoreEpoch();
   }
 
   private static void requireNamedSource(long sourceId, long epoch) {
@@ -142,19 +159,19 @@ public final class SourceRequests {
   }
 
   private void keepName(Call call, long sourceId, @Nullable String name) {
-    SourceNames names = leader.state().getSourceNames();
+    SourceNames names = state.getSourceNames();
     int ownerId = call.getPrincipal().tenantId();
     if (name != null
         && names.find(sourceId) == null
         && names.hasRoom(ownerId, name)
         && Sources.getNamedId(name) == sourceId) {
-      leader.log().appendSourceName(ownerId, name.getBytes(UTF_8));
+      log.appendSourceName(ownerId, name.getBytes(UTF_8));
     }
   }
 
-  public void listSources(Call call, ActiveStream stream, long afterId) {
-    ProducerSequences marks = leader.state().getMarks();
-    SourceNames names = leader.state().getSourceNames();
+  void listSources(Call call, ActiveStream stream, long afterId) {
+    ProducerSequences marks = state.getMarks();
+    SourceNames names = state.getSourceNames();
     List<ListedSource> sources =
         marks
             .listNamedIds(streamId -> streamId == stream.id())
@@ -170,21 +187,21 @@ public final class SourceRequests {
 
   /** A restore into another partition count has moved the earlier sequences into filters. */
   private long getHighestSequence(int streamId, long sourceId) {
-    ProducerSequences marks = leader.state().getMarks();
+    ProducerSequences marks = state.getMarks();
     return filters.listFilters(streamId, sourceId).stream()
         .mapToLong(SourceFilter::sequence)
         .reduce(marks.getSequence(marks.find(streamId, sourceId)), Math::max);
   }
 
-  public void deleteSource(Call call, ActiveStream stream, DeleteSource request) {
+  void deleteSource(Call call, ActiveStream stream, DeleteSource request) {
     requireNamedSource(request.sourceId(), request.epoch());
-    ProducerSequences marks = leader.state().getMarks();
+    ProducerSequences marks = state.getMarks();
     int mark = marks.find(stream.id(), request.sourceId());
     if (mark != ProducerSequences.NO_SLOT && marks.getEpoch(mark) != request.epoch()) {
       throw new PawlException(
           ErrorCode.SOURCE_FENCED, "a producer has opened the source meanwhile");
     }
-    leader.log().proposeIfFull();
+    log.proposeIfFull();
     if (mark != ProducerSequences.NO_SLOT) {
       dropMark(stream, request.sourceId());
     }
@@ -197,44 +214,49 @@ public final class SourceRequests {
   }
 
   private void dropMark(ActiveStream stream, long sourceId) {
-    leader
-        .log()
-        .appendToOpenEntry(
-            RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), sourceId, 0);
+    log.appendToOpenEntry(
+        RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), sourceId, 0);
   }
 
-  public void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {
+  void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {
     if (Sources.isNamed(request.keyId())) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "keyId " + request.keyId() + " is not an ephemeral id");
     }
     int mark = findMarkWithinQuota(stream, request.keyId());
     if (mark != ProducerSequences.NO_SLOT
-        && leader.state().getMarks().getSequence(mark) != request.digest()) {
+        && state.getMarks().getSequence(mark) != request.digest()) {
       throw new PawlException(
           ErrorCode.SOURCE_MISMATCH, "the idempotency key was used for another batch");
     }
     // Logged even if it repeats a claim, so that the commit confirms this leader.
-    leader
-        .log()
-        .append(
-            RecordType.CLAIM_IDEMPOTENCY_KEY,
-            stream.tenant().getId(),
-            stream.id(),
-            request.keyId(),
-            request.digest());
+    log.append(
+        RecordType.CLAIM_IDEMPOTENCY_KEY,
+        stream.tenant().getId(),
+        stream.id(),
+        request.keyId(),
+        request.digest());
     call.replyAfterCommit(new Claim(/* isRepeat= */ mark != ProducerSequences.NO_SLOT));
   }
 
   /** Returns a source's slot, or throws if it has none and the quota allows no new source. */
   private int findMarkWithinQuota(ActiveStream stream, long sourceId) {
-    int mark = leader.state().getMarks().find(stream.id(), sourceId);
+    int mark = state.getMarks().find(stream.id(), sourceId);
     Failure refusal =
         mark == ProducerSequences.NO_SLOT ? quotas.checkOpen(stream.tenant(), stream.id()) : null;
     if (refusal != null) {
-      holdTimers(stream);
+      outages.onRefusal(stream);
       throw refusal.toException();
     }
     return mark;
+  }
+
+  void expireSources() {
+    long beforeMillis = log.readElapsedMillis() - Sources.MARK_RETENTION_MILLIS;
+    if (state.getMarks().hasExpiredSource(beforeMillis)) {
+      // Epochs expire by the logged time, and an entry that is already open has an earlier one.
+      log.propose();
+      log.append(RecordType.EXPIRE_SOURCES, 0, 0, 0, beforeMillis);
+    }
   }
 }

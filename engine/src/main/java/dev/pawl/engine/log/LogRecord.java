@@ -71,6 +71,10 @@ public class LogRecord {
     return view.wrap(entry, effectsOffset, effectsLength);
   }
 
+  public byte[] copyEffects(byte[] entry) {
+    return viewEffects(entry, new Slice()).toByteArray();
+  }
+
   public final WireReader openEffects(byte[] entry, WireReader reader) {
     return reader.wrap(entry, effectsOffset, effectsOffset + effectsLength);
   }

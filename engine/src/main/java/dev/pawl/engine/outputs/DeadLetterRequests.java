@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.history.ReplayRequests;
@@ -12,10 +13,12 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
-import dev.pawl.engine.runtime.RequestTask;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.ErasureFilter;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
 import dev.pawl.engine.state.RetainedLog;
@@ -39,13 +42,18 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Lists, resubmits and discards dead letters. */
-public final class DeadLetterRequests {
+final class DeadLetterRequests {
   private record LetterId(int streamId, long sequence) {}
 
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_COUNT = 4096;
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
+  private final RequestQueue requestQueue;
+  private final StreamDirectory directory;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
   private final RetainedLog retained;
@@ -53,15 +61,28 @@ public final class DeadLetterRequests {
   /** One unanswered call at a time holds a dead letter, which so exists until that call ends. */
   private final Map<LetterId, Call> callsByLetterId = new LinkedHashMap<>();
 
-  public DeadLetterRequests(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
-    this.leader = leader;
+  DeadLetterRequests(
+      int partitionId,
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      RequestQueue requestQueue,
+      StreamDirectory directory,
+      Callbacks callbacks,
+      StorageQuotas quotas) {
+    this.partitionId = partitionId;
+    this.state = state;
+    this.log = log;
+    this.readiness = readiness;
+    this.requestQueue = requestQueue;
+    this.directory = directory;
     this.callbacks = callbacks;
     this.quotas = quotas;
-    retained = leader.state().getRetained();
+    retained = state.getRetained();
   }
 
-  public void listDeadLetters(Call call, ActiveStream stream, long cursor) {
-    StreamState held = leader.state().getStreams().find(stream.id());
+  void listDeadLetters(Call call, ActiveStream stream, long cursor) {
+    StreamState held = state.getStreams().find(stream.id());
     if (held != null) {
       // A page ends with the letter that fills it.
       call.reserveReply(
@@ -82,7 +103,7 @@ public final class DeadLetterRequests {
         MAX_PAGE_COUNT,
         listed -> {
           List<Retained> entries = listed.select(cursor, MAX_PAGE_BYTES).entries();
-          ErasureFilter filter = leader.state().getErasures().getFilter();
+          ErasureFilter filter = state.getErasures().getFilter();
           retained.readDeadLetters(
               entries,
               bodies -> {
@@ -103,7 +124,7 @@ public final class DeadLetterRequests {
 
   private DeadLetter describe(Retained entry, DeadLetterBody body) {
     return new DeadLetter(
-        leader.partitionId(),
+        partitionId,
         entry.getSequence(),
         body.module(),
         body.key(),
@@ -115,7 +136,7 @@ public final class DeadLetterRequests {
         body.reason());
   }
 
-  public void resubmitDeadLetter(Call call, ActiveStream target, ResubmitDeadLetter request) {
+  void resubmitDeadLetter(Call call, ActiveStream target, ResubmitDeadLetter request) {
     long sequence = request.sequence();
     callsByLetterId.values().removeIf(holder -> !holder.isUnanswered());
     if (callsByLetterId.putIfAbsent(new LetterId(target.id(), sequence), call) != null) {
@@ -130,7 +151,7 @@ public final class DeadLetterRequests {
   }
 
   /** Makes the calls that hold a stream's dead letters look them up again, after an erasure. */
-  public void releaseDeadLetters(int streamId) {
+  void releaseDeadLetters(int streamId) {
     callsByLetterId.forEach(
         (letterId, holder) -> {
           if (letterId.streamId() == streamId) {
@@ -146,7 +167,7 @@ public final class DeadLetterRequests {
     Retained entry = entries.getFirst();
     // The call holds the body while it waits.
     call.reserveReply(entry.getChargedBytes());
-    ErasureFilter filter = leader.state().getErasures().getFilter();
+    ErasureFilter filter = state.getErasures().getFilter();
     retained.readDeadLetters(
         entries,
         bodies ->
@@ -159,15 +180,15 @@ public final class DeadLetterRequests {
       ErasureFilter filter,
       Retained entry,
       DeadLetterBody body) {
-    ActiveStream target = leader.loop().directory().get(request.streamId());
+    ActiveStream target = directory.get(request.streamId());
     if (filter.isErased(entry, body.key())) {
       throw createNotFound(request);
     } else if (request.isDiscarded()) {
-      leader.log().proposeIfFull();
+      log.proposeIfFull();
       remove(target, entry);
       call.replyAfterCommit(new Done());
     } else {
-      RequestTask.submit(leader, call, target, stream -> runAgain(call, stream, entry, body));
+      requestQueue.submit(call, target, stream -> runAgain(call, stream, entry, body));
     }
   }
 
@@ -181,7 +202,9 @@ public final class DeadLetterRequests {
     ActiveModule module = getRunnableModule(stream, entry, body);
     Slice key = Slice.of(body.key().getBytes(UTF_8));
     Task.Progress progress =
-        leader.canRunCallbacks() ? callbacks.prepare(stream, module, key) : Task.Progress.BLOCKED;
+        readiness.canRunCallbacks()
+            ? callbacks.prepare(stream, module, key)
+            : Task.Progress.BLOCKED;
     if (progress != Task.Progress.DONE) {
       return progress;
     }
@@ -201,7 +224,7 @@ public final class DeadLetterRequests {
 
   private void logResubmission(
       Call call, ActiveStream stream, Retained entry, Execution execution) {
-    leader.log().appendCheckpoints(stream, execution);
+    log.appendCheckpoints(stream, execution);
     remove(stream, entry);
     Trap trap = execution.getContext().getTrap();
     if (trap == null) {
@@ -250,17 +273,15 @@ public final class DeadLetterRequests {
   }
 
   private String formatId(long sequence) {
-    return leader.partitionId() + "-" + sequence;
+    return partitionId + "-" + sequence;
   }
 
   private void remove(ActiveStream stream, Retained entry) {
-    leader
-        .log()
-        .appendToOpenEntry(
-            RecordType.REMOVE_DEAD_LETTER,
-            stream.tenant().getId(),
-            stream.id(),
-            entry.getSequence(),
-            entry.getChargedBytes());
+    log.appendToOpenEntry(
+        RecordType.REMOVE_DEAD_LETTER,
+        stream.tenant().getId(),
+        stream.id(),
+        entry.getSequence(),
+        entry.getChargedBytes());
   }
 }

@@ -1,7 +1,8 @@
 package dev.pawl.engine.outputs;
 
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Retained;
@@ -32,7 +33,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * Serves pages of outputs, and holds long polls until there is one. A page has every output between
  * its cursors: the cursor is checked again at the moment at which the page's entries are chosen.
  */
-public final class OutputReads {
+final class OutputReads {
   private record Poll(Runnable answer, long deadlineNanos) {}
 
   private static final int MAX_PAGE_BYTES = 256 << 10;
@@ -47,24 +48,33 @@ public final class OutputReads {
 
   private static final long WITHHELD_REPLY_DELAY_NANOS = 500_000_000;
 
-  private final LeaderContext leader;
-  private final Subscriptions subscriptions;
+  private final int partitionId;
   private final PartitionState state;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final Subscriptions subscriptions;
   private final RetainedLog retained;
   private final Int2ObjectHashMap<List<Poll>> pollsByStreamId = new Int2ObjectHashMap<>();
   private final Deque<Poll> delayedReplies = new ArrayDeque<>();
   private long notifiedSequence;
   private long nextExpiryNanos = Long.MAX_VALUE;
 
-  public OutputReads(LeaderContext leader, Subscriptions subscriptions) {
-    this.leader = leader;
+  OutputReads(
+      int partitionId,
+      PartitionState state,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      Subscriptions subscriptions) {
+    this.partitionId = partitionId;
+    this.state = state;
+    this.directory = directory;
+    this.scheduler = scheduler;
     this.subscriptions = subscriptions;
-    state = leader.state();
     retained = state.getRetained();
     notifiedSequence = retained.getLastSequence();
   }
 
-  public void readOutputs(Call call, ReadOutputs request) {
+  void readOutputs(Call call, ReadOutputs request) {
     resolveSubscriptionId(request);
     long cursor = resolveCursor(request);
     if (isLinearizable(request) || retained.mayHaveOutputsAfter(request.streamId(), cursor)) {
@@ -74,7 +84,7 @@ public final class OutputReads {
     }
   }
 
-  public void watchOutputs(Call call, WatchOutputs request) {
+  void watchOutputs(Call call, WatchOutputs request) {
     long cursor = request.cursor();
     if (cursor == PartitionRequest.STORED_CURSOR) {
       call.replyAfterConfirmation(
@@ -98,7 +108,7 @@ public final class OutputReads {
     for (int index = 0; index < Math.min(reads.size(), WatchOutputs.MAX_CHECKED_READS); index++) {
       ReadOutputs read = reads.get(index);
       try {
-        leader.loop().directory().authorize(read.streamId(), call.getPrincipal());
+        directory.authorize(read.streamId(), call.getPrincipal());
         int subscriptionId = resolveSubscriptionId(read);
         long cursor = resolveCursor(read);
         if (!retained.mayHaveOutputsAfter(read.streamId(), cursor)) {
@@ -139,8 +149,7 @@ public final class OutputReads {
   private void addPoll(int streamId, int waitMillis, Runnable answer) {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(waitMillis, MAX_WAIT_MILLIS));
     long deadlineNanos =
-        Math.ceilDiv(leader.loop().scheduler().getNowNanos() + waitNanos, EXPIRY_GRID_NANOS)
-            * EXPIRY_GRID_NANOS;
+        Math.ceilDiv(scheduler.getNowNanos() + waitNanos, EXPIRY_GRID_NANOS) * EXPIRY_GRID_NANOS;
     pollsByStreamId
         .computeIfAbsent(streamId, (int _) -> new ArrayList<>())
         .add(new Poll(answer, deadlineNanos));
@@ -178,7 +187,7 @@ public final class OutputReads {
           ErrorCode.CURSOR_EXPIRED,
           ("partition %d has dropped outputs after cursor %d, up to %d, because no subscription"
                   + " retained them; read without a cursor to continue with what is retained")
-              .formatted(leader.partitionId(), request.cursor(), trimmedSequence));
+              .formatted(partitionId, request.cursor(), trimmedSequence));
     }
     return request.cursor();
   }
@@ -210,7 +219,7 @@ public final class OutputReads {
       Call call, ReadOutputs request, long listedCursor, RetainedLog.Page listed) {
     if (request.streamId() != PartitionRequest.ALL_STREAMS) {
       // The outputs of a stream that was removed meanwhile are gone without a trim.
-      leader.loop().directory().get(request.streamId());
+      directory.get(request.streamId());
     }
     int subscriptionId = resolveSubscriptionId(request);
     long startCursor = resolveCursor(request);
@@ -231,7 +240,7 @@ public final class OutputReads {
     call.reserveReply(page.getSizeBytes());
     long lastSequence = isWithheld ? page.throughSequence() : retained.getLastSequence();
     long checkedPosition = getCheckedPosition(request, startCursor);
-    Definitions definitions = leader.loop().directory().getDefinitions();
+    Definitions definitions = directory.getDefinitions();
     ErasureFilter filter = state.getErasures().getFilter();
     retained.readOutputs(
         page.entries(),
@@ -248,7 +257,7 @@ public final class OutputReads {
 
   /** A restore may yet be discarded, and a cursor that passed its outputs would lose them. */
   private RetainedLog.Page endBeforeUnfinishedRestore(RetainedLog.Page page) {
-    Definitions definitions = leader.loop().directory().getDefinitions();
+    Definitions definitions = directory.getDefinitions();
     if (!definitions.isEnabled(ClusterFeature.ATOMIC_RESTORE)) {
       return page; // Nothing discards an abandoned restore yet, so readers would wait without end.
     }
@@ -263,7 +272,7 @@ public final class OutputReads {
 
   /** The reader would ask again at once. */
   private void delayReply(Call call, OutputPage page) {
-    long deadlineNanos = leader.loop().scheduler().getNowNanos() + WITHHELD_REPLY_DELAY_NANOS;
+    long deadlineNanos = scheduler.getNowNanos() + WITHHELD_REPLY_DELAY_NANOS;
     delayedReplies.add(new Poll(() -> call.replyAfterCommit(page), deadlineNanos));
     nextExpiryNanos = Math.min(nextExpiryNanos, deadlineNanos);
   }
@@ -281,7 +290,7 @@ public final class OutputReads {
       if (stream != null && !filter.isErased(entries.get(index), body.key())) {
         outputs.add(
             new Output(
-                leader.partitionId(),
+                partitionId,
                 entries.get(index).getSequence(),
                 stream.tenant(),
                 stream.name(),
@@ -297,7 +306,7 @@ public final class OutputReads {
   }
 
   /** Answers the polls of streams that have new outputs. It must run before those are trimmed. */
-  public void answerReadyPolls() {
+  void answerReadyPolls() {
     long previousSequence = notifiedSequence;
     notifiedSequence = retained.getLastSequence();
     if (previousSequence != notifiedSequence && !pollsByStreamId.isEmpty()) {
@@ -324,8 +333,8 @@ public final class OutputReads {
     poll.answer().run();
   }
 
-  public void expirePolls() {
-    long nowNanos = leader.loop().scheduler().getNowNanos();
+  void expirePolls() {
+    long nowNanos = scheduler.getNowNanos();
     if (nowNanos < nextExpiryNanos) {
       return;
     }
@@ -344,7 +353,7 @@ public final class OutputReads {
     }
   }
 
-  public long getNextExpiryNanos() {
+  long getNextExpiryNanos() {
     return nextExpiryNanos;
   }
 }

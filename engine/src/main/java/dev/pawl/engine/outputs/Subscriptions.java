@@ -3,7 +3,8 @@ package dev.pawl.engine.outputs;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RetainedLog;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.rows.StreamState;
@@ -20,32 +21,48 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
 
 /** Commits cursors, and drops the outputs that every subscription has passed. */
-public final class Subscriptions {
+final class Subscriptions {
   /** Streams whose outputs are being dropped, and what to do once they are. */
   private record Trim(IntHashSet streamIds, Runnable onDone) {}
 
   private static final int LAG_PAGE_COUNT = 4096;
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final StreamDirectory directory;
+  private final Clock clock;
   private final Streams streams;
   private final RetainedLog retained;
-  private final StreamDirectory directory;
   private final List<Trim> trims = new ArrayList<>();
 
-  public Subscriptions(LeaderContext leader) {
-    this.leader = leader;
-    streams = leader.state().getStreams();
-    retained = leader.state().getRetained();
-    directory = leader.loop().directory();
+  Subscriptions(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      StreamDirectory directory,
+      Clock clock) {
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.directory = directory;
+    this.clock = clock;
+    streams = state.getStreams();
+    retained = state.getRetained();
   }
 
   /** Answers once the outputs that the commit releases no longer count toward the backlog. */
-  public void commitCursor(Call call, CommitCursor request) {
+  void commitCursor(Call call, CommitCursor request) {
     int streamId = request.streamId();
     int subscriptionId = getId(streamId, request.subscription(), request.subscriptionId());
     checkCursor(request.cursor());
@@ -58,7 +75,7 @@ public final class Subscriptions {
       call.replyAfterCommit(new Done());
       return;
     }
-    leader.log().append(RecordType.COMMIT_CURSOR, scope, subscriptionId, request.cursor());
+    log.append(RecordType.COMMIT_CURSOR, scope, subscriptionId, request.cursor());
     Runnable reply = () -> call.replyAfterCommit(new Done());
     if (streamId == PartitionRequest.ALL_STREAMS) {
       retained.findStreamsWithOutputs(
@@ -68,7 +85,7 @@ public final class Subscriptions {
     }
   }
 
-  public void getSoleBacklog(Call call, GetSoleBacklog request) {
+  void getSoleBacklog(Call call, GetSoleBacklog request) {
     getId(request.streamId(), request.subscription());
     Definitions definitions = directory.getDefinitions();
     long backlogBytes = 0;
@@ -83,7 +100,7 @@ public final class Subscriptions {
     call.replyAfterConfirmation(new SoleBacklog(backlogBytes));
   }
 
-  public void measureLag(Call call, MeasureLag request) {
+  void measureLag(Call call, MeasureLag request) {
     long cursor =
         Math.max(request.cursor(), getStoredCursor(request.streamId(), request.subscription()));
     checkCursor(cursor);
@@ -95,7 +112,7 @@ public final class Subscriptions {
             retained.readOutputs(
                 page.entries().stream().limit(1).toList(),
                 oldest -> {
-                  long nowMillis = leader.loop().clock().getEpochMillis();
+                  long nowMillis = clock.getEpochMillis();
                   call.replyAfterConfirmation(
                       new LagPage(
                           page.entries().size(),
@@ -147,19 +164,19 @@ public final class Subscriptions {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "cursor %d is not from partition %d, whose last output is %d"
-              .formatted(cursor, leader.partitionId(), lastSequence));
+              .formatted(cursor, partitionId, lastSequence));
     }
-    if (leader.state().getLostSequences().contains(cursor)) {
+    if (state.getLostSequences().contains(cursor)) {
       throw new PawlException(
           ErrorCode.CURSOR_EXPIRED,
           ("cursor %d is from a part of partition %d's history that was lost when an operator"
                   + " accepted data loss; read without a cursor to continue with what survived")
-              .formatted(cursor, leader.partitionId()));
+              .formatted(cursor, partitionId));
     }
   }
 
   /** Starts to drop the outputs of a stream that no subscription still needs. */
-  public void trim(StreamState held) {
+  void trim(StreamState held) {
     if (!trimLoadedOutputs(held.getId())) {
       addTrim(held.getId(), () -> {});
     }
@@ -172,8 +189,8 @@ public final class Subscriptions {
   }
 
   /** Runs at the end of each turn, and so also after each load of outputs. */
-  public void continueTrims() {
-    if (trims.isEmpty() || leader.replica().isHandingOver()) {
+  void continueTrims() {
+    if (trims.isEmpty() || replica.isHandingOver()) {
       return;
     }
     trims.removeIf(
@@ -205,7 +222,7 @@ public final class Subscriptions {
     }
     long lastPassed = retained.findLastLoadedOutput(held, bound);
     if (lastPassed > 0) {
-      leader.log().append(RecordType.TRIM_OUTPUTS, held, 0, lastPassed);
+      log.append(RecordType.TRIM_OUTPUTS, held, 0, lastPassed);
     }
     return retained.requestOutputs(held, bound);
   }

@@ -1,7 +1,9 @@
 package dev.pawl.engine.quota;
 
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
 import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
@@ -51,13 +53,17 @@ public final class QuotaLoans {
     }
   }
 
-  private final LeaderContext leader;
+  private final PartitionState state;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
   private final Map<QuotaKey, Loan> loansByKey = new LinkedHashMap<>();
   private final Map<QuotaKey, QuotaUse> reportedUsesByKey = new LinkedHashMap<>();
   private long reportedRound;
 
-  QuotaLoans(LeaderContext leader) {
-    this.leader = leader;
+  QuotaLoans(PartitionState state, StreamDirectory directory, Scheduler scheduler) {
+    this.state = state;
+    this.directory = directory;
+    this.scheduler = scheduler;
   }
 
   /** Returns what counts toward a quota. Keys' sequences have an allowance of their own. */
@@ -83,7 +89,7 @@ public final class QuotaLoans {
   }
 
   private long getQuota(QuotaKey key) {
-    Quotas quotas = leader.loop().directory().getDefinitions().getQuotas(key.tenantId());
+    Quotas quotas = directory.getDefinitions().getQuotas(key.tenantId());
     return quotas.getLimit(key.quota());
   }
 
@@ -164,15 +170,14 @@ public final class QuotaLoans {
   }
 
   private long getAmount(QuotaKey key) {
-    return getAmount(leader.state().getStreams().getTenantUsage(key.tenantId()), key.quota());
+    return getAmount(state.getStreams().getTenantUsage(key.tenantId()), key.quota());
   }
 
   private long getShare(long quota) {
-    return Math.ceilDiv(
-        quota, leader.loop().directory().getDefinitions().getPartitioner().partitionCount());
+    return Math.ceilDiv(quota, directory.getDefinitions().getPartitioner().partitionCount());
   }
 
   private long getNowNanos() {
-    return leader.loop().scheduler().getNowNanos();
+    return scheduler.getNowNanos();
   }
 }

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.ExecutionRouter;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.ForwardBudget;
-import dev.pawl.engine.runtime.LeaderContext;
 import dev.pawl.engine.runtime.QueueReserves;
+import dev.pawl.engine.runtime.RefusalNotices;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.Resource;
@@ -68,7 +71,14 @@ public final class StorageQuotas {
   /** About what an instance or a timer takes on a volume, besides its state. */
   private static final int ROW_BYTES = 128;
 
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final Replica replica;
+  private final PartitionState state;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final NodeMemory memory;
+  private final ForwardBudget forwardBudget;
+  private final RefusalNotices notices;
   private final Streams streams;
   private final QuotaLoans loans;
   private final QuotaOverdrafts overdrafts;
@@ -79,11 +89,26 @@ public final class StorageQuotas {
   /** Like {@link #volumeLimitBytes}, for the memory that the replicas' tables and indexes leave. */
   private long memoryLimitBytes = Long.MAX_VALUE;
 
-  public StorageQuotas(LeaderContext leader) {
-    this.leader = leader;
-    streams = leader.state().getStreams();
-    loans = new QuotaLoans(leader);
-    overdrafts = new QuotaOverdrafts(leader.loop().notices());
+  public StorageQuotas(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      NodeMemory memory,
+      ForwardBudget forwardBudget,
+      RefusalNotices notices) {
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.memory = memory;
+    this.forwardBudget = forwardBudget;
+    this.notices = notices;
+    streams = state.getStreams();
+    loans = new QuotaLoans(state, directory, scheduler);
+    overdrafts = new QuotaOverdrafts(notices);
   }
 
   public QuotaLoans getLoans() {
@@ -92,11 +117,8 @@ public final class StorageQuotas {
 
   public void endTurn() {
     overdrafts.pollOverdrafts(this::isOverQuota, getNowNanos());
-    volumeLimitBytes = leader.replica().getTenantLimitBytes();
-    long permille =
-        Math.min(
-            leader.loop().memory().getTenantLimitPermille(),
-            leader.replica().getMemoryLimitPermille());
+    volumeLimitBytes = replica.getTenantLimitBytes();
+    long permille = Math.min(memory.getTenantLimitPermille(), replica.getMemoryLimitPermille());
     memoryLimitBytes =
         permille == Long.MAX_VALUE
             ? Long.MAX_VALUE
@@ -173,7 +195,7 @@ public final class StorageQuotas {
         ErrorCode.QUOTA_EXCEEDED,
         ("the volumes of partition %d are nearly full, so it refuses tenants that store over %d bytes"
                 + " in it, and this one stores %d; remove data, or have an operator add space")
-            .formatted(leader.partitionId(), volumeLimitBytes, storedBytes));
+            .formatted(partitionId, volumeLimitBytes, storedBytes));
   }
 
   private @Nullable Failure checkMemory(Tenant tenant) {
@@ -185,7 +207,7 @@ public final class StorageQuotas {
         ErrorCode.QUOTA_EXCEEDED,
         ("the memory of a replica of partition %d is nearly full, so it refuses tenants that store %d bytes or more"
                 + " in it, and this one stores %d; remove data or streams, or have an operator raise memory-mib")
-            .formatted(leader.partitionId(), memoryLimitBytes, storedBytes));
+            .formatted(partitionId, memoryLimitBytes, storedBytes));
   }
 
   /**
@@ -248,23 +270,19 @@ public final class StorageQuotas {
         hopCount > 0 && getAmount(stream, Resource.OUTBOX_BYTES) == 0
             ? ForwardBudget.MAX_PRIORITY - Limits.MAX_HOP_COUNT
             : 0;
-    return leader
-        .loop()
-        .forwardBudget()
-        .hasRoomForQueues(stream.tenant().getId(), hopCount + reserve);
+    return forwardBudget.hasRoomForQueues(stream.tenant().getId(), hopCount + reserve);
   }
 
   /** Returns whether even callbacks that messages wait for may not run, since they might send. */
   public boolean areQueuesExhausted(ActiveStream stream) {
-    ForwardBudget budget = leader.loop().forwardBudget();
     int tenantId = stream.tenant().getId();
-    return !budget.hasRoomForQueues(tenantId, ForwardBudget.MAX_PRIORITY)
-        && !budget.getReserves().hasRoom(tenantId, stream.id(), ExecutionRouter.NO_HOPS);
+    return !forwardBudget.hasRoomForQueues(tenantId, ForwardBudget.MAX_PRIORITY)
+        && !forwardBudget.getReserves().hasRoom(tenantId, stream.id(), ExecutionRouter.NO_HOPS);
   }
 
   /** Like {@link #hasRoomForQueues}, but a forwarded message may use the {@link QueueReserves}. */
   public boolean reserveQueues(ActiveStream stream, int hopCount) {
-    QueueReserves reserves = leader.loop().forwardBudget().getReserves();
+    QueueReserves reserves = forwardBudget.getReserves();
     if (hasRoomForQueues(stream, hopCount)) {
       return true;
     } else if (hopCount > 0 && reserves.hasRoom(stream.tenant().getId(), stream.id(), hopCount)) {
@@ -371,11 +389,7 @@ public final class StorageQuotas {
 
   /** A stream must stop for a later stage, or it would acknowledge what cannot be delivered. */
   private long getPipelineAmount(ActiveStream stream, Resource resource) {
-    return leader
-        .loop()
-        .directory()
-        .getForwardGraph()
-        .sumDownstream(stream.id(), id -> getAmount(id, resource));
+    return directory.getForwardGraph().sumDownstream(stream.id(), id -> getAmount(id, resource));
   }
 
   private long getExcess(Tenant tenant, StoredQuota kind) {
@@ -408,7 +422,7 @@ public final class StorageQuotas {
 
   /** Returns whether clients' messages may not forward; see {@link QuotaOverdrafts}. */
   public boolean isOverdrawn(Tenant tenant) {
-    return leader.loop().notices().isOverdrawn(tenant.getId(), getNowNanos());
+    return notices.isOverdrawn(tenant.getId(), getNowNanos());
   }
 
   private boolean tryOverdraw(Tenant tenant) {
@@ -446,7 +460,7 @@ public final class StorageQuotas {
   }
 
   private long getNowNanos() {
-    return leader.loop().scheduler().getNowNanos();
+    return scheduler.getNowNanos();
   }
 
   /** Returns the quota that a put must be refused for, or null. */
@@ -466,8 +480,7 @@ public final class StorageQuotas {
    * node's spare memory, and take no room from sources.
    */
   private @Nullable Failure checkMarkMemory(Tenant tenant, Resource kind) {
-    NodeMemory memory = leader.loop().memory();
-    ProducerSequences marks = leader.state().getMarks();
+    ProducerSequences marks = state.getMarks();
     long maxBytes = memory.getMarkBytesPerReplica();
     long usedCount = marks.getCount();
     if (kind == Resource.FORWARD_MARKS) {
@@ -554,7 +567,7 @@ public final class StorageQuotas {
       return null;
     }
     for (ActiveModule module : stream.modules()) {
-      byte[] instance = requireNonNull(leader.state().getInstances().find(module.getId(), key));
+      byte[] instance = requireNonNull(state.getInstances().find(module.getId(), key));
       int version = module.getInstanceVersion(key, instance);
       Rollout rollout = module.findCountedRollout();
       // Only the last rollout has counts, so any of the stream's dead letters may be an earlier
@@ -568,7 +581,7 @@ public final class StorageQuotas {
             ErrorCode.QUOTA_EXCEEDED,
             ("the key runs version %d of module %s, whose dead letters in partition %d have taken"
                     + " half of what backlog-bytes left free; resubmit or discard them")
-                .formatted(version, module.getName(), leader.partitionId()));
+                .formatted(version, module.getName(), partitionId));
       }
     }
     return null;
@@ -632,7 +645,7 @@ public final class StorageQuotas {
     if (rollout == null) {
       return 0;
     }
-    RolloutCounts counts = leader.state().getRolloutTotals().getCounts(module.getId());
+    RolloutCounts counts = state.getRolloutTotals().getCounts(module.getId());
     return counts.version() == rollout.version() ? counts.next().deadLetterBytes() : 0;
   }
 
@@ -646,7 +659,7 @@ public final class StorageQuotas {
   }
 
   private int getPartitionCount() {
-    return leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
+    return directory.getDefinitions().getPartitioner().partitionCount();
   }
 
   private boolean hasReached(Tenant tenant, StoredQuota kind) {
@@ -669,8 +682,7 @@ public final class StorageQuotas {
     return Arrays.stream(modules)
         .noneMatch(
             module ->
-                Instances.exists(
-                    requireNonNull(leader.state().getInstances().find(module.getId(), key))));
+                Instances.exists(requireNonNull(state.getInstances().find(module.getId(), key))));
   }
 
   /** Clients retry by themselves while the limit may still rise. */
@@ -679,7 +691,7 @@ public final class StorageQuotas {
       return Failure.of(
           ErrorCode.UNAVAILABLE,
           "partition %d has reached its share of the %s quota, and is borrowing more; retry"
-              .formatted(leader.partitionId(), kind.getOptionName()));
+              .formatted(partitionId, kind.getOptionName()));
     }
     return describeRefusal(tenant, kind, advice);
   }
@@ -688,6 +700,6 @@ public final class StorageQuotas {
     Failure refusal = Tenant.describeQuota(kind.getOptionName(), tenant.getQuotas().getLimit(kind));
     return Failure.of(
         ErrorCode.QUOTA_EXCEEDED,
-        refusal.message() + " in the share of partition " + leader.partitionId() + advice);
+        refusal.message() + " in the share of partition " + partitionId + advice);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A request that the leader has not answered yet. It is answered once, through the commit gate. */
 public final class Call {
   /** Sees a call's outcome before it is sent. */
-  interface Finisher {
+  public interface Finisher {
     /** Takes a null {@code failure} for success, and returns whether the outcome is final. */
     boolean finish(@Nullable Failure failure);
   }
@@ -21,15 +21,18 @@ public final class Call {
 
   private final ClientSession session;
   private final long requestId;
-  private final LeaderContext leader;
+  private final int partitionId;
+  private final LeaderLog log;
   private final Set<Call> openCalls;
   private Finisher finisher = _ -> false;
 
   /** The call is unanswered for as long as it is in {@code openCalls}. */
-  public Call(ClientSession session, long requestId, LeaderContext leader, Set<Call> openCalls) {
+  public Call(
+      ClientSession session, long requestId, int partitionId, LeaderLog log, Set<Call> openCalls) {
     this.session = session;
     this.requestId = requestId;
-    this.leader = leader;
+    this.partitionId = partitionId;
+    this.log = log;
     this.openCalls = openCalls;
   }
 
@@ -37,7 +40,7 @@ public final class Call {
     return session.getPrincipal();
   }
 
-  void setFinisher(Finisher finisher) {
+  public void setFinisher(Finisher finisher) {
     this.finisher = finisher;
   }
 
@@ -58,7 +61,7 @@ public final class Call {
   public void replyAfterConfirmation(Record result) {
     if (openCalls.remove(this)) {
       finisher.finish(null);
-      leader.log().releaseAfterConfirmation(createReply(result));
+      log.releaseAfterConfirmation(createReply(result));
     }
   }
 
@@ -66,17 +69,15 @@ public final class Call {
   public void replyAfterCommit(Record result) {
     if (openCalls.remove(this)) {
       finisher.finish(null);
-      leader.log().releaseAfterCommit(createReply(result));
+      log.releaseAfterCommit(createReply(result));
     }
   }
 
   public void fail(Failure failure) {
     if (openCalls.remove(this)) {
       Failure answer = finisher.finish(failure) ? failure.asFinal() : failure;
-      leader
-          .log()
-          .releaseAfterConfirmation(
-              new Reply(session, Frames.encodeFailure(requestId, leader.partitionId(), answer)));
+      log.releaseAfterConfirmation(
+          new Reply(session, Frames.encodeFailure(requestId, partitionId, answer)));
     }
   }
 
@@ -92,6 +93,6 @@ public final class Call {
   }
 
   private Reply createReply(Record result) {
-    return new Reply(session, Frames.encodeReply(requestId, leader.partitionId(), result));
+    return new Reply(session, Frames.encodeReply(requestId, partitionId, result));
   }
 }

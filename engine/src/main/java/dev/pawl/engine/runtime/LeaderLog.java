@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.LostVersions;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.Checkpoint;
@@ -14,6 +15,8 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.OutageNotes;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
@@ -25,6 +28,7 @@ import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
@@ -49,7 +53,10 @@ public final class LeaderLog {
   private final Replica replica;
   private final PartitionState state;
   private final RecordApplier applier;
-  private final LoopServices loop;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final Clock clock;
+  private final EngineMetrics metrics;
   private final EntryWriter entry = new EntryWriter();
   private final EntryUsage usage = new EntryUsage(this::appendTotals);
   private final EntryRolloutCounts rolloutCounts =
@@ -59,21 +66,30 @@ public final class LeaderLog {
 
   private final long startElapsedMillis;
   private final long startNanos;
-  private final RecordedClock clock;
+  private final RecordedClock recordedClock;
 
   private ObjLongConsumer<byte[]> proposalListener = (_, _) -> {};
   private boolean isEntryTimeTrusted;
   private boolean isClosed;
 
   public LeaderLog(
-      Replica replica, PartitionState state, RecordApplier applier, LoopServices loop) {
+      Replica replica,
+      PartitionState state,
+      RecordApplier applier,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      Clock clock,
+      EngineMetrics metrics) {
     this.replica = replica;
     this.state = state;
     this.applier = applier;
-    this.loop = loop;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.metrics = metrics;
     startElapsedMillis = state.getElapsedMillis();
-    startNanos = loop.clock().getMonotonicNanos();
-    clock = new RecordedClock(state.getTimeMillis(), startNanos);
+    startNanos = clock.getMonotonicNanos();
+    recordedClock = new RecordedClock(state.getTimeMillis(), startNanos);
   }
 
   /**
@@ -81,16 +97,16 @@ public final class LeaderLog {
    */
   public EntryWriter openEntry() {
     if (!entry.isOpen()) {
-      long revision = Math.max(state.getRevision(), loop.directory().getRevision());
+      long revision = Math.max(state.getRevision(), directory.getRevision());
       // The clock may step just before or just after the reading that is checked.
-      long earlierWallMillis = loop.clock().getEpochMillis();
+      long earlierWallMillis = clock.getEpochMillis();
       isEntryTimeTrusted = replica.isClockTrusted();
-      long wallMillis = Math.min(earlierWallMillis, loop.clock().getEpochMillis());
+      long wallMillis = Math.min(earlierWallMillis, clock.getEpochMillis());
       EntryHeader header =
           new EntryHeader(
               state.getPosition(),
               isEntryTimeTrusted
-                  ? clock.recordMillis(loop.scheduler().getNowNanos(), wallMillis, loop.clock())
+                  ? recordedClock.recordMillis(scheduler.getNowNanos(), wallMillis, clock)
                   : state.getTimeMillis(),
               readElapsedMillis(),
               revision);
@@ -103,7 +119,7 @@ public final class LeaderLog {
   /** Ends the open entry. The next has a time of at least {@code minMillis}. */
   public void advanceTime(long minMillis) {
     propose();
-    clock.advanceTo(minMillis, loop.scheduler().getNowNanos());
+    recordedClock.advanceTo(minMillis, scheduler.getNowNanos());
   }
 
   /** Returns the time that a new entry would have. */
@@ -113,12 +129,12 @@ public final class LeaderLog {
 
   /** Like {@link #readTimeMillis}, without the cost of checking that the clock is trusted. */
   public long estimateTimeMillis() {
-    return clock.readMillis(loop.scheduler().getNowNanos(), loop.clock().getEpochMillis());
+    return recordedClock.readMillis(scheduler.getNowNanos(), clock.getEpochMillis());
   }
 
   /** Returns the elapsed time that a new entry would have. No wall clock affects it. */
   public long readElapsedMillis() {
-    long termNanos = Math.max(0, loop.scheduler().getNowNanos() - startNanos);
+    long termNanos = Math.max(0, scheduler.getNowNanos() - startNanos);
     return startElapsedMillis + TimeUnit.NANOSECONDS.toMillis(termNanos);
   }
 
@@ -153,7 +169,7 @@ public final class LeaderLog {
 
   /** Appends to the open entry. See {@link OutageNotes.Kind} for {@code millis}. */
   public void appendOutageNote(OutageNotes.Kind kind, int streamId, long millis) {
-    boolean hasOwnType = loop.directory().getDefinitions().isEnabled(ClusterFeature.LOGGED_OUTAGES);
+    boolean hasOwnType = directory.getDefinitions().isEnabled(ClusterFeature.LOGGED_OUTAGES);
     RecordType type = hasOwnType ? RecordType.NOTE_OUTAGE : RecordType.NOTE_REVISION;
     appendToOpenEntry(type, 0, streamId, kind.ordinal(), millis);
   }
@@ -317,7 +333,7 @@ public final class LeaderLog {
 
   /** Returns the time for an erasure. A clock that is behind would make all history expire. */
   public long readErasureMillis() {
-    return replica.isClockTrusted() ? loop.clock().getEpochMillis() : WriteBatch.UNKNOWN_TIME;
+    return replica.isClockTrusted() ? clock.getEpochMillis() : WriteBatch.UNKNOWN_TIME;
   }
 
   /** Like {@link #appendPut}, with the version and the timers that a backup has. */
@@ -350,7 +366,7 @@ public final class LeaderLog {
   }
 
   /** Appends the result of an administrative change, in the same entry as its effects. */
-  void appendChangeResult(long nonce, byte[] result) {
+  public void appendChangeResult(long nonce, byte[] result) {
     apply(openEntry().writeChangeResult(nonce, result));
   }
 
@@ -388,7 +404,7 @@ public final class LeaderLog {
     }
     // Deleting an instance that was already empty would hide its inputs from every later rebuild.
     if (step.hasEmptyInstance
-        && loop.directory().getDefinitions().isEnabled(ClusterFeature.EMPTY_INSTANCES)) {
+        && directory.getDefinitions().isEnabled(ClusterFeature.EMPTY_INSTANCES)) {
       checkpoint.keepEmptyInstance();
     }
     LogRecord record = entry.writeCheckpoint(checkpoint);
@@ -408,7 +424,7 @@ public final class LeaderLog {
   /** Must follow each record that can give an instance a version, in the same entry. */
   private void appendNewLayouts(ActiveStream stream) {
     if (!state.getVersionCounts().pollNewVersion()
-        || !loop.directory().getDefinitions().isEnabled(ClusterFeature.VERSION_LAYOUTS)) {
+        || !directory.getDefinitions().isEnabled(ClusterFeature.VERSION_LAYOUTS)) {
       return;
     }
     for (ActiveModule module : stream.modules()) {
@@ -422,7 +438,7 @@ public final class LeaderLog {
   private void appendRolloutCounts(ModuleId module, RolloutCounts counts) {
     byte[] encoded = RecordCodec.encode(RolloutCounts.class, counts);
     apply(entry.writeIdAndEffects(RecordType.ADD_ROLLOUT_COUNTS, module.moduleId(), encoded));
-    loop.metrics().getRollouts().add(module, counts);
+    metrics.getRollouts().add(module, counts);
   }
 
   private void appendTotals(int tenantId, int streamId, long messageCount, long fuel) {

@@ -8,12 +8,11 @@ import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.QueueBudget;
-import dev.pawl.protocol.node.Pool;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.random.RandomGenerator;
 
-/** What all partitions of one event loop share. */
+/** What all partitions of one event loop share. Only the classes that wire others see it. */
 public record LoopServices(
     Clock clock,
     RandomGenerator random,
@@ -62,18 +61,5 @@ public record LoopServices(
   public static long getMaxQueuedBytes(long memoryBudgetBytes) {
     return Scheduler.getMaxQueuedBytes(memoryBudgetBytes)
         + ForwardBudget.getLimitBytes(memoryBudgetBytes);
-  }
-
-  /** A refusal makes the long replays of other tenants pause. */
-  public boolean tryAcquireRebuildBytes(int tenantId, long bytes) {
-    boolean isAcquired = rebuildPool().tryAcquire(tenantId, bytes);
-    if (!isAcquired) {
-      memory.getRebuildWaiters().recordRefusal(tenantId, scheduler.getNowNanos());
-    }
-    return isAcquired;
-  }
-
-  public Pool rebuildPool() {
-    return memory.getRebuildPool();
   }
 }

@@ -34,7 +34,7 @@ public final class Erasures implements RowKind {
   }
 
   /** Applies a {@link RecordType#ERASE_KEY}. */
-  void add(LogRecord record, String key, long position) {
+  public void add(LogRecord record, String key, long position) {
     pendingErasures.add(
         new Erasure(
             record.getTenantId(),
@@ -47,7 +47,7 @@ public final class Erasures implements RowKind {
   }
 
   /** Applies a {@link RecordType#FINISH_ERASURES}. */
-  void finish(int streamId, long throughPosition) {
+  public void finish(int streamId, long throughPosition) {
     Predicate<Erasure> isFinished =
         it -> it.streamId() == streamId && it.position() <= throughPosition;
     pendingErasures.stream().filter(isFinished).forEach(it -> requestPurge(it.erasedMillis()));

@@ -59,7 +59,7 @@ public final class OutageNotes {
     this.state = state;
   }
 
-  void apply(LogRecord note) {
+  public void apply(LogRecord note) {
     Kind kind = KINDS[(int) note.getId()];
     if (kind == Kind.STREAM_HOLD) {
       startMillisByStreamId.remove(note.getStreamId());

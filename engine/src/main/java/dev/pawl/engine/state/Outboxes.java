@@ -112,7 +112,7 @@ public final class Outboxes implements RowKind {
   }
 
   /** Applies a {@link RecordType#ERASE_OUTBOX_MESSAGE}. */
-  void eraseMessage(StreamState stream, long recordId, long index) {
+  public void eraseMessage(StreamState stream, long recordId, long index) {
     OutboxQueue queue = getQueue(stream, recordId);
     if (queue.eraseMessage(index)) {
       unflushed.addUnflushedBytes(queue.getChargedBytes() / queue.getCount());
@@ -120,7 +120,7 @@ public final class Outboxes implements RowKind {
   }
 
   /** Applies a {@link RecordType#TRIM_OUTBOX}. */
-  void trim(StreamState stream, long recordId, long value, long nowMillis) {
+  public void trim(StreamState stream, long recordId, long value, long nowMillis) {
     OutboxQueue queue = getQueue(stream, recordId);
     if (queue.hasRows()) {
       deliveryMillis = Math.min(deliveryMillis, nowMillis);
@@ -178,5 +178,10 @@ public final class Outboxes implements RowKind {
   @Override
   public void onChangesStored() {
     getQueues().forEach(OutboxQueue::onChangesStored);
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return (long) queuesById.size() * QUEUE_BYTES;
   }
 }

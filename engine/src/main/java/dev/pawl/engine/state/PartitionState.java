@@ -33,8 +33,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * All that a partition replicates. Only {@link RecordApplier} changes it, on leader and followers
- * alike. Streams and source marks are always in memory, and the rest is loaded as it is needed.
+ * All that a partition replicates. Only the handlers of a {@link RecordApplier} change it, on
+ * leader and followers alike. Streams and source marks are always in memory, and the rest is loaded
+ * as it is needed.
  *
  * <pre>
  * header: | format version u8 | position | term start position | time | catalog revision |
@@ -57,7 +58,6 @@ public final class PartitionState {
 
   private final StoreReader store;
   private final Streams streams = new Streams();
-  private final ChangeResults changeResults = new ChangeResults();
   private final Erasures erasures = new Erasures();
   private final StoredQueues queues;
   private final Wakeups wakeups;
@@ -74,7 +74,7 @@ public final class PartitionState {
   private final RolloutTotals rolloutTotals = new RolloutTotals();
 
   /** In order of loading. Rows are dropped in the reverse order. */
-  private final List<RowKind> rowKinds;
+  private final List<RowKind> rowKinds = new ArrayList<>();
 
   private final LostRanges lostPositions = new LostRanges();
   private final LostRanges lostSequences = new LostRanges();
@@ -95,7 +95,7 @@ public final class PartitionState {
   long revision;
 
   /**
-   * Starts to load the state from the replica's store.
+   * Creates an empty state.
    *
    * @param onStoreEvent runs when instances or entries of a queue were loaded
    */
@@ -114,7 +114,7 @@ public final class PartitionState {
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
     outboxes = new Outboxes(queues, erasures);
     instances = new InstanceCache(replica, budget, hashSeed, streams, onStoreEvent);
-    rowKinds =
+    rowKinds.addAll(
         List.of(
             streams,
             totals,
@@ -127,10 +127,18 @@ public final class PartitionState {
             sourceGaps,
             marks,
             instances,
-            changeResults,
             erasures,
             versionLayouts,
-            versionCounts);
+            versionCounts));
+  }
+
+  /** Adds the rows of one feature, before {@link #load}. */
+  public void addRowKind(RowKind kind) {
+    rowKinds.add(kind);
+  }
+
+  /** Starts to load the state from the replica's store. */
+  public void load() {
     store.read(view -> Optional.ofNullable(view.get(Table.HEADER.createKey(0))), this::startLoads);
   }
 
@@ -215,15 +223,11 @@ public final class PartitionState {
 
   /** Returns the memory of the tables that are loaded whole, which displaces cached instances. */
   public long getTableBytes() {
-    return marks.getSizeBytes()
-        + streams.getSizeBytes()
-        + totals.getSizeBytes()
-        + wakeups.getSizeBytes()
-        + retained.getSizeBytes()
-        + sourceNames.getSizeBytes()
-        + sourceGaps.getSizeBytes()
-        + changeResults.getSizeBytes()
-        + (long) outboxes.getQueues().size() * Outboxes.QUEUE_BYTES;
+    long sizeBytes = 0;
+    for (RowKind kind : rowKinds) {
+      sizeBytes += kind.getSizeBytes();
+    }
+    return sizeBytes;
   }
 
   /** Adds a consistent cut of all changes since the last one to {@code batch}. */
@@ -339,10 +343,6 @@ public final class PartitionState {
 
   public Streams getStreams() {
     return streams;
-  }
-
-  public ChangeResults getChangeResults() {
-    return changeResults;
   }
 
   public Erasures getErasures() {

@@ -1,6 +1,5 @@
 package dev.pawl.engine.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Checkpoint;
@@ -9,7 +8,6 @@ import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
-import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.instances.ColdDeltas;
 import dev.pawl.engine.state.instances.InstanceTable;
 import dev.pawl.engine.state.instances.Instances;
@@ -18,13 +16,19 @@ import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.engine.state.sources.SequenceRows;
-import dev.pawl.protocol.values.SequenceGap;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.Replica;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** Applies log records to a {@link PartitionState}. It runs no guest code and reads no clock. */
 public final class RecordApplier {
+  /** Applies the records of some types, in the same way on every replica. */
+  public interface Handler {
+    void apply(LogRecord record, byte[] entry);
+  }
+
   private final PartitionState state;
   private final Streams streams;
   private final ProducerSequences marks;
@@ -33,7 +37,7 @@ public final class RecordApplier {
   private final SequenceRows sequenceRows;
   private final Prefetcher prefetcher;
   private final RecordCursor entryCursor = new RecordCursor();
-  private final Slice view = new Slice();
+  private final Map<RecordType, Handler> handlersByType = new EnumMap<>(RecordType.class);
 
   /** Records that are decoded and prefetched together, and the hash of each one's key. */
   private final LogRecord[] chunk = new LogRecord[2 * Prefetcher.MESSAGE_COUNT];
@@ -52,6 +56,7 @@ public final class RecordApplier {
     sequenceRows = new SequenceRows(streams, state.getInstances());
     table = state.getInstances().getTable();
     Arrays.setAll(chunk, _ -> new LogRecord());
+    setCoreHandlers();
   }
 
   /** Applies a whole entry or, if instances must be loaded first, nothing; returns which. */
@@ -82,7 +87,6 @@ public final class RecordApplier {
    */
   public void releaseEntry() {
     entryCursor.releaseEntry();
-    view.clear();
     sequenceRows.releaseEntry();
     instanceApplier.releaseEntry();
   }
@@ -180,7 +184,8 @@ public final class RecordApplier {
    */
   public void apply(LogRecord record, byte[] entry) {
     try {
-      applyByType(record, entry);
+      state.position += record.getPositionStep();
+      requireNonNull(handlersByType.get(record.getType())).apply(record, entry);
     } catch (MalformedDataException e) {
       throw createMalformedRecordError(record, e);
     }
@@ -193,106 +198,73 @@ public final class RecordApplier {
         "a record of type " + record.getType() + " is malformed", cause);
   }
 
-  private void applyByType(LogRecord record, byte[] entry) {
-    state.position += record.getPositionStep();
-    switch (record.getType()) {
-      case MARK -> moveMark(record, record.getChecksum());
-      case FORWARD_MARK -> {
-        if (marks.setForwardedSequence(record.getStreamId(), record.getId(), record.getValue())) {
-          editStream(record).getUsage().add(Resource.FORWARD_MARKS, 1);
-        }
+  /** Adds the records that change the instances, or every kind of row. Features add the others. */
+  private void setCoreHandlers() {
+    setHandler((_, _) -> {}, RecordType.SUBJECT);
+    setHandler((record, _) -> moveMark(record), RecordType.MARK);
+    setHandler(
+        (record, entry) -> instanceApplier.apply(record, entry, InstanceTable.NO_SLOT),
+        RecordType.CHECKPOINT,
+        RecordType.RESET,
+        RecordType.DELETE,
+        RecordType.EVICT,
+        RecordType.REARM,
+        RecordType.ADOPT,
+        RecordType.PUT,
+        RecordType.NOTE_ATTEMPT);
+    setHandler(
+        sequenceRows::apply,
+        RecordType.KEY_SEQUENCE,
+        RecordType.NOTE_SEQUENCE_REUSE,
+        RecordType.ERASE_PAYLOAD_HASHES);
+    setHandler(
+        (record, entry) ->
+            state.getVersionLayouts().setRow((int) record.getId(), record.copyEffects(entry)),
+        RecordType.NOTE_LAYOUTS);
+    setHandler(
+        (record, _) -> state.dropModule(editStream(record), (int) record.getId()),
+        RecordType.DROP_MODULE);
+    setHandler((record, _) -> dropStream(record), RecordType.DROP_STREAM);
+    setHandler(
+        (record, _) -> state.startTerm(record.getId(), record.getValue()), RecordType.START_TERM);
+  }
+
+  /** Makes {@code handler} the only one of {@code types}. */
+  public void setHandler(Handler handler, RecordType... types) {
+    for (RecordType type : types) {
+      if (handlersByType.put(type, handler) != null) {
+        throw new IllegalStateException("record type " + type + " has two handlers");
       }
-      case DROP_FORWARD_MARKS -> dropForwardMarks((int) record.getId());
-      case TRIM_OUTBOX ->
-          state
-              .getOutboxes()
-              .trim(editStream(record), record.getId(), record.getValue(), state.getTimeMillis());
-      case KEY_SEQUENCE, NOTE_SEQUENCE_REUSE, ERASE_PAYLOAD_HASHES ->
-          sequenceRows.apply(record, entry);
-      case NOTE_SOURCE_GAP -> {
-        long marked = marks.getSequence(marks.find(record.getStreamId(), record.getId()));
-        state
-            .getSourceGaps()
-            .add(
-                record.getTenantId(),
-                record.getStreamId(),
-                record.getId(),
-                new SequenceGap(marked, record.getValue()));
-      }
-      case CLAIM_IDEMPOTENCY_KEY -> {
-        if (marks.find(record.getStreamId(), record.getId()) == ProducerSequences.NO_SLOT) {
-          moveMark(record, 0);
-        }
-      }
-      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT, PUT, NOTE_ATTEMPT ->
-          instanceApplier.apply(record, entry, InstanceTable.NO_SLOT);
-      case OPEN_SOURCE -> openOrDropSource(record);
-      case NAME_SOURCE ->
-          state
-              .getSourceNames()
-              .add(
-                  (int) record.getId(),
-                  new String(record.viewEffects(entry, view).toByteArray(), UTF_8));
-      case EXPIRE_SOURCES -> expireSources(record.getValue());
-      case COMMIT_CURSOR -> editStream(record).setCursor((int) record.getId(), record.getValue());
-      case TRIM_OUTPUTS ->
-          state.getRetained().trimOutputs(editStream(record), record.getValue(), state.position);
-      case REMOVE_DEAD_LETTER -> removeRetained(record, /* isDeadLetter= */ true);
-      case REMOVE_OUTPUT -> removeRetained(record, /* isDeadLetter= */ false);
-      case ERASE_KEY ->
-          state.getErasures().add(record, record.viewKey(entry, view).decodeText(), state.position);
-      case ERASE_OUTBOX_MESSAGE ->
-          state.getOutboxes().eraseMessage(editStream(record), record.getId(), record.getValue());
-      case FINISH_ERASURES -> state.getErasures().finish(record.getStreamId(), record.getValue());
-      case DECIDE_CHANGE ->
-          state
-              .getChangeResults()
-              .add(record.getId(), record.viewEffects(entry, view).toByteArray());
-      case DROP_MODULE -> state.dropModule(editStream(record), (int) record.getId());
-      case ADD_TOTALS ->
-          state
-              .getTotals()
-              .add(record.getTenantId(), record.getStreamId(), record.getId(), record.getValue());
-      case ADD_ROLLOUT_COUNTS ->
-          state
-              .getRolloutTotals()
-              .add((int) record.getId(), record.viewEffects(entry, view).toByteArray());
-      case NOTE_LAYOUTS ->
-          state
-              .getVersionLayouts()
-              .setRow((int) record.getId(), record.viewEffects(entry, view).toByteArray());
-      case RESTORE_ITEM ->
-          RestoredItems.apply(
-              state,
-              editStream(record),
-              sequenceRows,
-              record.viewEffects(entry, view).toByteArray());
-      case DROP_TOTALS -> state.getTotals().dropTenant(record.getTenantId());
-      case DROP_STREAM -> {
-        state.dropStream(editStream(record));
-        if (record.getValue() != 0) { // Format 1 has no time.
-          state.getErasures().requestPurge(record.getValue());
-        }
-      }
-      case START_TERM -> state.startTerm(record.getId(), record.getValue());
-      case NOTE_REVISION, NOTE_OUTAGE -> state.getOutageNotes().apply(record);
-      case SUBJECT -> {}
     }
   }
 
-  private void removeRetained(LogRecord record, boolean isDeadLetter) {
-    state
-        .getRetained()
-        .removeEntry(editStream(record), isDeadLetter, record.getId(), record.getValue());
+  public void requireAllHandlers() {
+    for (RecordType type : RecordType.values()) {
+      if (!handlersByType.containsKey(type)) {
+        throw new IllegalStateException("record type " + type + " has no handler");
+      }
+    }
   }
 
-  private StreamState editStream(LogRecord record) {
+  private void dropStream(LogRecord record) {
+    state.dropStream(editStream(record));
+    if (record.getValue() != 0) { // Format 1 has no time.
+      state.getErasures().requestPurge(record.getValue());
+    }
+  }
+
+  /** Returns the stream that {@code record} is about to change. */
+  public StreamState editStream(LogRecord record) {
     return streams.edit(record.getTenantId(), record.getStreamId());
   }
 
-  private void moveMark(LogRecord record, int checksum) {
+  private void moveMark(LogRecord record) {
     moveMark(
-        record.getTenantId(), record.getStreamId(), record.getId(), record.getValue(), checksum);
+        record.getTenantId(),
+        record.getStreamId(),
+        record.getId(),
+        record.getValue(),
+        record.getChecksum());
   }
 
   /**
@@ -303,50 +275,13 @@ public final class RecordApplier {
         findOrAddMark(tenantId, streamId, sourceId), sequence, checksum, state.elapsedMillis);
   }
 
-  private void openOrDropSource(LogRecord record) {
-    int slot = findOrAddMark(record.getTenantId(), record.getStreamId(), record.getId());
-    if (record.getValue() != 0) {
-      marks.setEpoch(slot, record.getValue());
-      return;
-    }
-    marks.remove(slot);
-    state.getSourceGaps().remove(record.getStreamId(), record.getId());
-    editStream(record).getUsage().add(Resource.SOURCES, -1);
-    if (state.getSourceNames().find(record.getId()) != null) {
-      state.getSourceNames().dropUnused();
-    }
-  }
-
-  private int findOrAddMark(int tenantId, int streamId, long sourceId) {
+  /** Returns the slot of a source's mark. */
+  public int findOrAddMark(int tenantId, int streamId, long sourceId) {
     int slot = marks.find(streamId, sourceId);
     if (slot != ProducerSequences.NO_SLOT) {
       return slot;
     }
     streams.edit(tenantId, streamId).getUsage().add(Resource.SOURCES, 1);
     return marks.insert(streamId, sourceId);
-  }
-
-  private void dropForwardMarks(int sendingStreamId) {
-    marks.retain(
-        slot -> {
-          if (marks.getSendingStreamId(slot) != sendingStreamId) {
-            return true;
-          }
-          StreamState stream = requireNonNull(streams.find(-marks.getStreamId(slot)));
-          streams.edit(stream).getUsage().add(Resource.FORWARD_MARKS, -1);
-          return false;
-        });
-  }
-
-  private void expireSources(long beforeMillis) {
-    marks.retain(
-        slot -> {
-          if (!marks.isExpired(slot, beforeMillis)) {
-            return true;
-          }
-          StreamState stream = requireNonNull(streams.find(marks.getStreamId(slot)));
-          streams.edit(stream).getUsage().add(Resource.SOURCES, -1);
-          return false;
-        });
   }
 }

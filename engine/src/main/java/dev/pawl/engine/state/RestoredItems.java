@@ -23,7 +23,8 @@ public final class RestoredItems {
     }
   }
 
-  static void apply(PartitionState state, StreamState stream, SequenceRows rows, byte[] encoded) {
+  public static void apply(
+      PartitionState state, StreamState stream, SequenceRows rows, byte[] encoded) {
     switch (RecordCodec.decode(BackupItem.class, encoded)) {
       case SavedBody item -> {
         byte[] body =

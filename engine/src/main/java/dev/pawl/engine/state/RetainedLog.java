@@ -81,7 +81,8 @@ public final class RetainedLog implements RowKind {
     return lastSequence;
   }
 
-  long getSizeBytes() {
+  @Override
+  public long getSizeBytes() {
     ResourceUsage total = streams.getTotal();
     return StoredQueue.estimateIdleBytes(
             outputsByStreamId.size(), total.get(Resource.BACKLOG_BYTES) / Retained.OVERHEAD_BYTES)
@@ -127,7 +128,7 @@ public final class RetainedLog implements RowKind {
   }
 
   /** Releases a stream's outputs up to {@code throughSequence}, in the record at a position. */
-  void trimOutputs(StreamState stream, long throughSequence, long position) {
+  public void trimOutputs(StreamState stream, long throughSequence, long position) {
     stream.setLastTrim(throughSequence, position);
     StreamState allStreams = streams.edit(streams.getAllStreams());
     allStreams.setLastTrim(
@@ -141,7 +142,8 @@ public final class RetainedLog implements RowKind {
    * @param chargedBytes its size, or 0 in a record of format 1. If such a dead letter has left
    *     memory, the stream's mean size stands in until its last dead letter is removed.
    */
-  void removeEntry(StreamState stream, boolean isDeadLetter, long sequence, long chargedBytes) {
+  public void removeEntry(
+      StreamState stream, boolean isDeadLetter, long sequence, long chargedBytes) {
     Retained entry =
         getQueue(stream.getId(), isDeadLetter)
             .findInMemory(Retained.createProbe(stream.getId(), sequence));

@@ -21,7 +21,7 @@ public final class RolloutTotals implements RowKind {
     return countsByModuleId.getOrDefault(moduleId, RolloutCounts.NONE);
   }
 
-  void add(int moduleId, byte[] encodedCounts) {
+  public void add(int moduleId, byte[] encodedCounts) {
     countsByModuleId.put(moduleId, getCounts(moduleId).add(decodeCounts(encodedCounts)));
     changedModuleIds.add(moduleId);
   }

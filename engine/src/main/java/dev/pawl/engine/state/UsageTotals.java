@@ -42,7 +42,7 @@ public final class UsageTotals implements RowKind {
   private int pendingLength;
 
   /** Collects additions, so that the cache misses of their slots overlap. */
-  void add(int tenantId, int streamId, long messageCount, long fuel) {
+  public void add(int tenantId, int streamId, long messageCount, long fuel) {
     pending[pendingLength + TENANT] = tenantId;
     pending[pendingLength + STREAM] = streamId;
     pending[pendingLength + MESSAGE_COUNT] = messageCount;
@@ -101,7 +101,7 @@ public final class UsageTotals implements RowKind {
     return totals;
   }
 
-  void dropTenant(int tenantId) {
+  public void dropTenant(int tenantId) {
     List<StreamTotals> kept = list(id -> id != tenantId);
     dirtyPages.set(0, Math.ceilDiv(length, PAGE_LENGTH));
     slotsByStreamId.clear();
@@ -158,7 +158,8 @@ public final class UsageTotals implements RowKind {
   }
 
   /** Returns the memory of the slots, and of their index, which takes about half as much. */
-  long getSizeBytes() {
+  @Override
+  public long getSizeBytes() {
     return 3L * Long.BYTES * slots.length / 2;
   }
 }

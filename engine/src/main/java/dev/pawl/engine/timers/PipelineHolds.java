@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * The hop count ends that in a cycle. Every replica has one, since a partition without a leader
  * forwards nothing either.
  */
-public final class PipelineHolds {
+final class PipelineHolds {
   /** What lasts from one check to the next is a delay. */
   static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -46,7 +46,7 @@ public final class PipelineHolds {
   private long nextCheckNanos = Long.MIN_VALUE;
   private long nextReportNanos = Long.MIN_VALUE;
 
-  public PipelineHolds(
+  PipelineHolds(
       Replica replica, PartitionState state, StreamDirectory directory, RefusalNotices notices) {
     this.replica = replica;
     this.state = state;
@@ -66,7 +66,7 @@ public final class PipelineHolds {
         || !state.getOutboxes().getQueues().isEmpty();
   }
 
-  public void reportDelays(boolean isLeader, long nowNanos) {
+  void reportDelays(boolean isLeader, long nowNanos) {
     if (directory.getRevision() < 0 || !state.isLoaded()) {
       return;
     }

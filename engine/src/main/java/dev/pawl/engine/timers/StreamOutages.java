@@ -1,15 +1,22 @@
 package dev.pawl.engine.timers;
 
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.RefusalNotices;
+import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.OutageNotes;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.StoredQuota;
+import dev.pawl.replication.Replica;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +53,14 @@ public final class StreamOutages {
     final Set<StoredQuota> reachedQuotas = EnumSet.noneOf(StoredQuota.class);
   }
 
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final Clock clock;
+  private final RefusalNotices notices;
   private final StorageQuotas quotas;
   private final PipelineHolds pipelineHolds;
   private final OutageNotes notes;
@@ -54,13 +68,30 @@ public final class StreamOutages {
   private long nextPollNanos = Long.MIN_VALUE;
   private long nextWaitCheckNanos = Long.MIN_VALUE;
 
-  public StreamOutages(LeaderContext leader, StorageQuotas quotas, PipelineHolds pipelineHolds) {
+  public StreamOutages(
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      WaitingWork waiting,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      Clock clock,
+      RefusalNotices notices,
+      StorageQuotas quotas,
+      PipelineHolds pipelineHolds) {
     this.pipelineHolds = pipelineHolds;
-    this.leader = leader;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.waiting = waiting;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.notices = notices;
     this.quotas = quotas;
-    notes = leader.state().getOutageNotes();
-    long timeMillis = leader.log().estimateTimeMillis();
-    long elapsedMillis = leader.state().getElapsedMillis();
+    notes = state.getOutageNotes();
+    long timeMillis = log.estimateTimeMillis();
+    long elapsedMillis = state.getElapsedMillis();
     notes
         .getStartMillisByStreamId()
         .forEach((id, millis) -> editEntry(id).outageStartNanos = addToNow(millis - timeMillis));
@@ -93,9 +124,9 @@ public final class StreamOutages {
       extendHold(entry, REFUSAL_HOLD_NANOS + HOLD_STEP_NANOS);
     }
     pipelineHolds.onStreamDelayed(stream.id(), 0);
-    if (leader.replica().isHandingOver()) {
+    if (replica.isHandingOver()) {
       // The log takes no note now, so the successor learns of the refusal from its own node.
-      leader.loop().notices().reportScope(new RefusalScope(stream.tenant().getId(), stream.id()));
+      notices.reportScope(new RefusalScope(stream.tenant().getId(), stream.id()));
     }
   }
 
@@ -109,18 +140,16 @@ public final class StreamOutages {
       return;
     }
     pipelineHolds.onStreamDelayed(streamId, scope.hopCount());
-    StreamState state = leader.state().getStreams().find(streamId);
+    StreamState held = state.getStreams().find(streamId);
     ActiveStream stream =
-        state == null || state.getUsage().get(Resource.TIMERS) == 0
-            ? null
-            : leader.loop().directory().find(streamId);
+        held == null || held.getUsage().get(Resource.TIMERS) == 0 ? null : directory.find(streamId);
     if (stream != null) {
       applyNotices(stream);
     }
   }
 
   private void applyNotices(ActiveStream stream) {
-    long remainingNanos = leader.loop().notices().getRemainingNanos(stream, getNowNanos());
+    long remainingNanos = notices.getRemainingNanos(stream, getNowNanos());
     if (remainingNanos == 0) {
       return;
     }
@@ -176,12 +205,11 @@ public final class StreamOutages {
 
   /** A restore ends an outage that began with its backup. Its epoch is the second of its end. */
   private boolean isRestoreRecent(ActiveStream stream) {
-    Long restoreEpoch = leader.loop().directory().findRestoreEpoch(stream);
+    Long restoreEpoch = directory.findRestoreEpoch(stream);
     if (restoreEpoch == null) {
       return false;
     }
-    long ageMillis =
-        leader.loop().clock().getEpochMillis() - TimeUnit.SECONDS.toMillis(restoreEpoch + 1);
+    long ageMillis = clock.getEpochMillis() - TimeUnit.SECONDS.toMillis(restoreEpoch + 1);
     return Math.abs(ageMillis) < HoldTimers.MAX_HOLD_MILLIS;
   }
 
@@ -192,8 +220,7 @@ public final class StreamOutages {
   public void pollOutages() {
     if (getNowNanos() >= nextWaitCheckNanos) {
       nextWaitCheckNanos = getNowNanos() + PipelineHolds.CHECK_INTERVAL_NANOS;
-      leader
-          .waiting()
+      waiting
           .listStreamIdsWithMessageFrom(getNowNanos() - PipelineHolds.CHECK_INTERVAL_NANOS)
           .forEach(streamId -> pipelineHolds.onStreamDelayed(streamId, 0));
     }
@@ -203,7 +230,7 @@ public final class StreamOutages {
     boolean canLog = canAppendNotes();
     entriesByStreamId.forEach(
         (streamId, entry) -> {
-          ActiveStream stream = leader.loop().directory().find(streamId);
+          ActiveStream stream = directory.find(streamId);
           if (stream == null) {
             entry.outageStartNanos = null;
           } else if (entry.outageStartNanos != null) {
@@ -223,9 +250,9 @@ public final class StreamOutages {
    */
   private boolean canAppendNotes() {
     Long startMillis = notes.getPartitionStartMillis();
-    return !leader.replica().isHandingOver()
+    return !replica.isHandingOver()
         && (startMillis == null
-            || leader.log().estimateTimeMillis() - startMillis < HoldTimers.MAX_HOLD_MILLIS);
+            || log.estimateTimeMillis() - startMillis < HoldTimers.MAX_HOLD_MILLIS);
   }
 
   private boolean isFinished(int streamId, Entry entry) {
@@ -236,21 +263,19 @@ public final class StreamOutages {
 
   /** An outage is logged once it is long enough for a hold. A hold's note ends a noted outage. */
   private void appendNotes(int streamId, Entry entry) {
-    boolean hasTimers = leader.state().getWakeups().hasTimers();
+    boolean hasTimers = state.getWakeups().hasTimers();
     Long startNanos = entry.outageStartNanos;
     boolean isHoldNeeded = hasTimers || pipelineHolds.hasPipelines();
     if ((isHoldNeeded && !entry.isHoldNoted) || (startNanos == null && isOutageNoted(streamId))) {
       entry.isHoldNoted = true;
       long holdMillis = -getMillisSince(Math.max(entry.holdEndNanos, getNowNanos()));
-      leader.log().appendOutageNote(OutageNotes.Kind.STREAM_HOLD, streamId, holdMillis);
+      log.appendOutageNote(OutageNotes.Kind.STREAM_HOLD, streamId, holdMillis);
     }
     if (hasTimers
         && startNanos != null
         && !isOutageNoted(streamId)
         && TimerHold.getHoldNanos(getMillisSince(startNanos)) > 0) {
-      leader
-          .log()
-          .appendOutageNote(OutageNotes.Kind.STREAM_OUTAGE, streamId, getMillisSince(startNanos));
+      log.appendOutageNote(OutageNotes.Kind.STREAM_OUTAGE, streamId, getMillisSince(startNanos));
     }
   }
 
@@ -263,6 +288,6 @@ public final class StreamOutages {
   }
 
   private long getNowNanos() {
-    return leader.loop().scheduler().getNowNanos();
+    return scheduler.getNowNanos();
   }
 }

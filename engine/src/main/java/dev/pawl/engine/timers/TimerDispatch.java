@@ -2,6 +2,7 @@ package dev.pawl.engine.timers;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.Execution;
@@ -10,24 +11,29 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.OutageNotes;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.instances.ModuleWakeups;
 import dev.pawl.engine.state.instances.Wakeup;
 import dev.pawl.engine.state.instances.Wakeups;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.StoredQuota;
 import dev.pawl.replication.GatedAction;
+import dev.pawl.replication.Replica;
 import dev.pawl.sandbox.api.Callback;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Gives each module that has due {@link Wakeup}s a task, which fires one timer in each step. */
-public final class TimerDispatch {
+final class TimerDispatch {
   private static final int MAX_MODULES_PER_TURN = 512;
   private static final int PREFETCH_WAKEUP_COUNT = 256;
 
@@ -44,7 +50,14 @@ public final class TimerDispatch {
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
+  private final LeaderReadiness readiness;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final TimerHold hold;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
@@ -53,22 +66,36 @@ public final class TimerDispatch {
   private final StallNote stallNote = new StallNote();
   private final PartitionOutageNotes partitionNotes;
 
-  public TimerDispatch(
-      LeaderContext leader,
+  TimerDispatch(
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      WaitingWork waiting,
+      LeaderReadiness readiness,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      Clock clock,
       TimerHold hold,
       Callbacks callbacks,
       StorageQuotas quotas,
       StreamOutages outages) {
     this.outages = outages;
-    this.leader = leader;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.waiting = waiting;
+    this.readiness = readiness;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.hold = hold;
     this.callbacks = callbacks;
     this.quotas = quotas;
-    wakeups = leader.state().getWakeups();
-    partitionNotes = new PartitionOutageNotes(leader, hold);
+    wakeups = state.getWakeups();
+    partitionNotes = new PartitionOutageNotes(replica, state, log, clock, hold);
   }
 
-  public void dispatchDueWakeups() {
+  void dispatchDueWakeups() {
     stallNote.appendIfStalled();
     long maxDeadlineMillis = updateMaxDeadlineMillis();
     if (maxDeadlineMillis == Long.MIN_VALUE) {
@@ -79,25 +106,24 @@ public final class TimerDispatch {
     if (getWaitMillis() > 0) {
       return;
     }
-    long throughMillis = Math.min(leader.log().readTimeMillis(), maxDeadlineMillis);
+    long throughMillis = Math.min(log.readTimeMillis(), maxDeadlineMillis);
     for (int count = 0;
         count < MAX_MODULES_PER_TURN && wakeups.getEarliestMillis() <= throughMillis;
         count++) {
       ModuleWakeups due = wakeups.takeEarliest();
-      ActiveStream stream = leader.loop().directory().find(due.getStreamId());
+      ActiveStream stream = directory.find(due.getStreamId());
       if (stream != null) {
-        leader.waiting().add(WaitingWork.Kind.TIMERS, stream, new DueWakeups(due, throughMillis));
+        waiting.add(WaitingWork.Kind.TIMERS, stream, new DueWakeups(due, throughMillis));
       }
     }
   }
 
-  public long getNextDeadlineNanos() {
+  long getNextDeadlineNanos() {
     long waitMillis = getWaitMillis();
     if (waitMillis > MAX_WAIT_MILLIS) {
       return Long.MAX_VALUE;
     } else if (waitMillis <= 0) {
-      waitMillis =
-          leader.canRunCallbacks() && !leader.replica().isStalled() ? 0 : STALLED_RETRY_MILLIS;
+      waitMillis = readiness.canRunCallbacks() && !replica.isStalled() ? 0 : STALLED_RETRY_MILLIS;
     }
     long dueNanos = getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     return wakeups.getEarliestMillis() <= hold.getReleasedThroughMillis()
@@ -110,53 +136,53 @@ public final class TimerDispatch {
    * that may fire once it is due, or {@link Long#MIN_VALUE} if none may.
    */
   private long updateMaxDeadlineMillis() {
-    if (wakeups.hasTimers() && leader.replica().isStalled()) {
+    if (wakeups.hasTimers() && replica.isStalled()) {
       hold.onStalled();
       return Long.MIN_VALUE;
-    } else if (wakeups.hasTimers() && !leader.canRunCallbacks()) {
+    } else if (wakeups.hasTimers() && !readiness.canRunCallbacks()) {
       partitionNotes.onUnavailable(getNowNanos());
       return Long.MIN_VALUE;
     }
-    hold.onAvailable(getNowNanos(), leader.loop().clock().getEpochMillis());
+    hold.onAvailable(getNowNanos(), clock.getEpochMillis());
     partitionNotes.onAvailable(getNowNanos());
     if (!wakeups.hasTimers()) {
       return Long.MIN_VALUE;
     } else if (getNowNanos() >= hold.getEndNanos()) {
       return Long.MAX_VALUE;
     }
-    hold.advancePeriod(leader.log().estimateTimeMillis());
+    hold.advancePeriod(log.estimateTimeMillis());
     return hold.getReleasedThroughMillis();
   }
 
   /** While recorded time is ahead of the wall clock, a new leader continues from the last entry. */
   private void recordSlewedTime() {
-    long recordedMillis = leader.state().getTimeMillis();
-    if (recordedMillis > leader.loop().clock().getEpochMillis()
-        && leader.log().estimateTimeMillis() - recordedMillis >= MAX_UNRECORDED_MILLIS) {
-      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+    long recordedMillis = state.getTimeMillis();
+    if (recordedMillis > clock.getEpochMillis()
+        && log.estimateTimeMillis() - recordedMillis >= MAX_UNRECORDED_MILLIS) {
+      log.append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
     }
   }
 
   /** A new leader repeats the part of a hold that follows the last entry. */
   private void recordHoldProgress() {
-    long endMillis = leader.state().getOutageNotes().getLastHoldEndMillis();
-    long recordedMillis = leader.state().getElapsedMillis();
+    long endMillis = state.getOutageNotes().getLastHoldEndMillis();
+    long recordedMillis = state.getElapsedMillis();
     if (recordedMillis < endMillis
-        && leader.log().readElapsedMillis()
+        && log.readElapsedMillis()
             >= Math.min(endMillis, recordedMillis + MAX_UNRECORDED_HOLD_MILLIS)) {
-      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+      log.append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
     }
   }
 
   private long getNowNanos() {
-    return leader.loop().scheduler().getNowNanos();
+    return scheduler.getNowNanos();
   }
 
   /**
    * Returns the time until the earliest wake-up, without the cost of checking the clock's trust.
    */
   private long getWaitMillis() {
-    return wakeups.getEarliestMillis() - leader.log().estimateTimeMillis();
+    return wakeups.getEarliestMillis() - log.estimateTimeMillis();
   }
 
   /** Logs a stall once. A note that is slow to commit causes no further one. */
@@ -165,12 +191,12 @@ public final class TimerDispatch {
     private boolean isUncommitted;
 
     void appendIfStalled() {
-      if (!wakeups.hasTimers() || !leader.replica().isStalled()) {
+      if (!wakeups.hasTimers() || !replica.isStalled()) {
         isNoted = false;
-      } else if (!isNoted && !isUncommitted && !leader.replica().isHandingOver()) {
+      } else if (!isNoted && !isUncommitted && !replica.isHandingOver()) {
         isNoted = isUncommitted = true;
-        leader.log().appendOutageNote(OutageNotes.Kind.STALL, 0, 0);
-        leader.log().releaseAfterCommit(this);
+        log.appendOutageNote(OutageNotes.Kind.STALL, 0, 0);
+        log.releaseAfterCommit(this);
       }
     }
 
@@ -206,7 +232,7 @@ public final class TimerDispatch {
 
     @Override
     public Progress run() {
-      ActiveStream stream = leader.loop().directory().find(due.getStreamId());
+      ActiveStream stream = directory.find(due.getStreamId());
       if (stream != null && mustWait(stream)) {
         return Progress.BLOCKED;
       }
@@ -229,7 +255,7 @@ public final class TimerDispatch {
         return true;
       }
       return Math.min(due.getEarliestMillis(), throughMillis) > updateMaxDeadlineMillis()
-          || leader.waiting().hasMessageFrom(stream.id(), readyNanos);
+          || waiting.hasMessageFrom(stream.id(), readyNanos);
     }
 
     private Progress handleWakeup(ActiveStream stream, ActiveModule module, Wakeup wakeup) {
@@ -257,7 +283,7 @@ public final class TimerDispatch {
       }
       Slice timers = Instances.viewTimers(instance, new Slice());
       int earliest = Timers.findEarliest(timers);
-      if (Timers.getDeadlineMillis(timers, earliest) > leader.state().getTimeMillis()) {
+      if (Timers.getDeadlineMillis(timers, earliest) > state.getTimeMillis()) {
         callbacks.change(RecordType.REARM, stream, module, key, instance);
       } else {
         callbacks.run(
@@ -272,7 +298,7 @@ public final class TimerDispatch {
     private void logFiring(
         ActiveStream stream, ActiveModule module, Slice key, Execution execution) {
       if (mayCommit(stream, execution)) {
-        leader.log().appendCheckpoints(stream, execution);
+        log.appendCheckpoints(stream, execution);
       } else {
         if (outages.isHolding(stream)) {
           quotas.onTimerDeferred(stream.tenant());
@@ -319,16 +345,16 @@ public final class TimerDispatch {
 
     /** Returns whether the entry's time has reached a wake-up: the clock may have gone back. */
     private boolean openEntryAt(long wakeupMillis) {
-      if (leader.state().getTimeMillis() < wakeupMillis) {
-        leader.log().propose();
+      if (state.getTimeMillis() < wakeupMillis) {
+        log.propose();
       }
-      leader.log().openEntry();
-      return leader.state().getTimeMillis() >= wakeupMillis;
+      log.openEntry();
+      return state.getTimeMillis() >= wakeupMillis;
     }
 
     @Override
     public void prefetchInstances() {
-      InstanceCache instances = leader.state().getInstances();
+      InstanceCache instances = state.getInstances();
       if (instances.canExtendLoad()) {
         due.listDue(throughMillis, PREFETCH_WAKEUP_COUNT).stream()
             .takeWhile(_ -> instances.canExtendLoad())

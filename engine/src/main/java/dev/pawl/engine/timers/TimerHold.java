@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * counted in periods of 20 s, and a timer that was due throughout a period is released from it. So
  * no timer starves while a disk stays slow, and a recent one still waits for the latest outage.
  */
-public final class TimerHold {
+final class TimerHold {
   /** The sum of the holds that one timer waits for before it may be released. */
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -41,7 +41,7 @@ public final class TimerHold {
   private long periodStartMillis = Long.MIN_VALUE;
   private long releasedThroughMillis = Long.MIN_VALUE;
 
-  public TimerHold(PartitionState state, long nowNanos) {
+  TimerHold(PartitionState state, long nowNanos) {
     this.state = state;
     availableNanos = nowNanos;
     endNanos = nowNanos;
@@ -58,7 +58,7 @@ public final class TimerHold {
    * A follower's outage ends with a recent entry, not with an election, because the winner may
    * still have its log to apply.
    */
-  public void onFollowerTurn(long nowNanos, long epochMillis, boolean hasLeader) {
+  void onFollowerTurn(long nowNanos, long epochMillis, boolean hasLeader) {
     if (Math.abs(epochMillis - state.getTimeMillis()) < DETECTION_MILLIS
         || (hasLeader && getGapMillis(nowNanos, epochMillis) < MIN_OUTAGE_MILLIS)) {
       onAvailable(nowNanos, epochMillis);
@@ -69,7 +69,7 @@ public final class TimerHold {
    * A replica that was down during an outage learns of it from the gap between two entries, once it
    * has applied the second. The first had the time {@code previousMillis}.
    */
-  public void onEntryApplied(long previousMillis, Clock clock) {
+  void onEntryApplied(long previousMillis, Clock clock) {
     if (availableEpochMillis == 0) {
       long ageMillis = Math.max(0, clock.getEpochMillis() - state.getTimeMillis());
       extend(
@@ -79,7 +79,7 @@ public final class TimerHold {
   }
 
   /** A follower cannot see that its leader does not commit, until the leader's note commits. */
-  public void onStallNoteApplied(Clock clock) {
+  void onStallNoteApplied(Clock clock) {
     if (availableEpochMillis != 0) {
       extend(
           clock.getMonotonicNanos(),
@@ -88,7 +88,7 @@ public final class TimerHold {
   }
 
   /** A new leader cannot tell how long its predecessor was silent, so it assumes the longest. */
-  public void onLeadershipGained(long nowNanos, long epochMillis) {
+  void onLeadershipGained(long nowNanos, long epochMillis) {
     extend(nowNanos, getGapMillis(nowNanos, epochMillis) + DETECTION_MILLIS);
   }
 

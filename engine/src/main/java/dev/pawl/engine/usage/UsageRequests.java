@@ -3,11 +3,14 @@ package dev.pawl.engine.usage;
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.LostVersions;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.reconciler.CatalogReconciler;
 import dev.pawl.engine.runtime.Call;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.instances.VersionCounts;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
@@ -31,48 +34,62 @@ import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /** Reports what a partition holds for its streams. */
-public final class UsageRequests {
+final class UsageRequests {
+  private static final int DROPPED_TENANTS_PER_SWEEP = 8;
   private static final int TOTALS_BYTES = 40;
   private static final int MODULE_USAGE_BYTES = 256;
 
-  private final LeaderContext leader;
+  private final Replica replica;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final StreamDirectory directory;
   private final CatalogReconciler reconciler;
   private final StorageQuotas quotas;
 
-  public UsageRequests(LeaderContext leader, CatalogReconciler reconciler, StorageQuotas quotas) {
-    this.leader = leader;
+  UsageRequests(
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      StreamDirectory directory,
+      CatalogReconciler reconciler,
+      StorageQuotas quotas) {
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.directory = directory;
     this.reconciler = reconciler;
     this.quotas = quotas;
   }
 
   /** The instances of a module that was just reset do not count. No output is dropped. */
-  public void getUsage(Call call, int streamId) {
-    Streams streams = leader.state().getStreams();
+  void getUsage(Call call, int streamId) {
+    Streams streams = state.getStreams();
     streams.select(streamId).forEach(reconciler::dropUndefined);
     call.replyAfterConfirmation(
         new Usage(streams.select(streamId).stream().map(this::describeUsage).toList()));
   }
 
-  public void findUndelivered(Call call, FindUndelivered request) {
+  void findUndelivered(Call call, FindUndelivered request) {
     int streamId = request.streamId();
-    Streams streams = leader.state().getStreams();
+    Streams streams = state.getStreams();
     StreamState scope = streams.find(streamId);
     long cursor = scope == null ? 0 : scope.getCursor(request.subscriptionId());
     List<Integer> unreadStreamIds =
         streams.select(streamId).stream()
             .filter(stream -> stream.getUsage().get(Resource.BACKLOG_BYTES) > 0)
             .map(StreamState::getId)
-            .filter(id -> leader.state().getRetained().mayHaveOutputsAfter(id, cursor))
+            .filter(id -> state.getRetained().mayHaveOutputsAfter(id, cursor))
             .toList();
-    Definitions definitions = leader.loop().directory().getDefinitions();
+    Definitions definitions = directory.getDefinitions();
     long forwardedCount =
-        leader.state().getOutboxes().getQueues().stream()
+        state.getOutboxes().getQueues().stream()
             .filter(queue -> queue.getId().streamId() == streamId)
             .filter(queue -> queue.getId().destinationStreamId() != streamId)
             .filter(queue -> definitions.findStream(queue.getId().destinationStreamId()) != null)
@@ -81,24 +98,30 @@ public final class UsageRequests {
     call.replyAfterConfirmation(new Undelivered(unreadStreamIds, forwardedCount));
   }
 
-  public void getTotals(Call call, GetTotals request) {
+  void getTotals(Call call, GetTotals request) {
     int tenantId = request.tenantId();
     call.getPrincipal().require(Principal.Role.READ, tenantId);
     IntPredicate tenantFilter = id -> id == tenantId || tenantId == Principal.ALL_TENANTS;
     if (request.includesHistory()) {
-      leader
-          .replica()
-          .findHistoryStarts(
-              starts ->
-                  call.runOrFail(
-                      () -> replyTotals(call, tenantFilter, listStarts(tenantFilter, starts))));
+      replica.findHistoryStarts(
+          starts ->
+              call.runOrFail(
+                  () -> replyTotals(call, tenantFilter, listStarts(tenantFilter, starts))));
     } else {
       replyTotals(call, tenantFilter, List.of());
     }
   }
 
+  void dropTotalsOfRemovedTenants() {
+    state.getTotals().list(tenantId -> !directory.getDefinitions().hasTenant(tenantId)).stream()
+        .mapToInt(StreamTotals::tenantId)
+        .distinct()
+        .limit(DROPPED_TENANTS_PER_SWEEP)
+        .forEach(tenantId -> log.append(RecordType.DROP_TOTALS, tenantId, 0, 0, 0));
+  }
+
   private List<HistoryStart> listStarts(IntPredicate tenantFilter, IntToLongFunction starts) {
-    return leader.state().getStreams().select(PartitionRequest.ALL_STREAMS).stream()
+    return state.getStreams().select(PartitionRequest.ALL_STREAMS).stream()
         .filter(stream -> tenantFilter.test(stream.getTenantId()))
         .map(stream -> new HistoryStart(stream.getId(), starts.applyAsLong(stream.getTenantId())))
         .filter(start -> start.startMillis() > 0)
@@ -106,12 +129,12 @@ public final class UsageRequests {
   }
 
   private void replyTotals(Call call, IntPredicate tenantFilter, List<HistoryStart> starts) {
-    List<StreamTotals> totals = leader.state().getTotals().list(tenantFilter);
+    List<StreamTotals> totals = state.getTotals().list(tenantFilter);
     call.reserveReply((long) TOTALS_BYTES * (totals.size() + starts.size()));
     call.replyAfterConfirmation(new Totals(totals, starts));
   }
 
-  public void getModuleUsage(Call call, List<ModuleId> ids) {
+  void getModuleUsage(Call call, List<ModuleId> ids) {
     if (ids.size() > GetModuleUsage.MAX_COUNT) {
       throw new PawlException(
           ErrorCode.TOO_LARGE,
@@ -121,7 +144,7 @@ public final class UsageRequests {
     call.reserveReply((long) MODULE_USAGE_BYTES * ids.size());
     List<ModuleUsage> usages = new ArrayList<>();
     for (ModuleId id : ids) {
-      ActiveStream stream = leader.loop().directory().find(id.streamId());
+      ActiveStream stream = directory.find(id.streamId());
       if (stream != null && call.getPrincipal().canReach(stream.tenant().getId())) {
         ActiveModule module = stream.findModule(id.moduleId());
         if (module != null) {
@@ -135,10 +158,10 @@ public final class UsageRequests {
   private ModuleUsage describeModule(ActiveStream stream, ActiveModule module) {
     return new ModuleUsage(
         module.getId(),
-        leader.state().getVersionCounts().listCounts(module.getId()).stream()
+        state.getVersionCounts().listCounts(module.getId()).stream()
             .map(count -> describeVersion(module, count))
             .toList(),
-        leader.state().getRolloutTotals().getCounts(module.getId()),
+        state.getRolloutTotals().getCounts(module.getId()),
         quotas.areDeadLettersExcessive(stream.tenant(), module));
   }
 
@@ -156,9 +179,8 @@ public final class UsageRequests {
 
   private long countInstancesLeftBehind(int streamId) {
     long total = 0;
-    for (ActiveModule module : leader.loop().directory().get(streamId).modules()) {
-      for (VersionCounts.Count count :
-          leader.state().getVersionCounts().listCounts(module.getId())) {
+    for (ActiveModule module : directory.get(streamId).modules()) {
+      for (VersionCounts.Count count : state.getVersionCounts().listCounts(module.getId())) {
         total += describeVersion(module, count).leftBehindCount();
       }
     }
@@ -168,8 +190,8 @@ public final class UsageRequests {
   private VersionUsage describeVersion(ActiveModule module, VersionCounts.Count count) {
     int version =
         LostVersions.resolveVersion(
-            leader.state(), module.getDefinition(), count.getVersion(), module.getCurrentVersion());
-    int layout = LostVersions.findLayout(leader.state(), module.getDefinition(), version);
+            state, module.getDefinition(), count.getVersion(), module.getCurrentVersion());
+    int layout = LostVersions.findLayout(state, module.getDefinition(), version);
     return new VersionUsage(
         count.getVersion(),
         count.getInstanceCount(),

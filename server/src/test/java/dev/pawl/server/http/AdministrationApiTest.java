@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
-import dev.pawl.engine.state.ChangeResults;
+import dev.pawl.engine.changes.ChangeResults;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;

@@ -109,6 +109,7 @@ public final class Wakeups implements RowKind {
     }
   }
 
+  @Override
   public long getSizeBytes() {
     return StoredQueue.estimateIdleBytes(
         wakeupsByModuleId.size(), streams.getTotal().get(Resource.TIMERS));

@@ -121,4 +121,13 @@ public final class NodeMemory {
   private long getPinnedBytes() {
     return getTableBytes() + externalBytes.getAsLong();
   }
+
+  /** A refusal makes the long replays of other tenants pause. */
+  public boolean tryAcquireRebuildBytes(int tenantId, long bytes, long nowNanos) {
+    boolean isAcquired = getRebuildPool().tryAcquire(tenantId, bytes);
+    if (!isAcquired) {
+      getRebuildWaiters().recordRefusal(tenantId, nowNanos);
+    }
+    return isAcquired;
+  }
 }

@@ -1,12 +1,11 @@
 package dev.pawl.engine.state.rows;
 
-import dev.pawl.engine.state.PartitionState;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A part of a {@link PartitionState} that owns some tables, and loads, flushes and drops them. */
+/** A part of a partition's state that owns some tables, and loads, flushes and drops them. */
 public interface RowKind {
   /** A table whose rows are all passed to {@code loader} before the partition applies an entry. */
   record TableLoad(Table table, Consumer<KeyValue> loader) {}
@@ -24,6 +23,11 @@ public interface RowKind {
 
   /** Reads of the store now see the last collected batch. */
   default void onChangesStored() {}
+
+  /** Returns the memory of the tables that are loaded whole. */
+  default long getSizeBytes() {
+    return 0;
+  }
 
   /** Drops the rows of a module. Its usage is still counted during this call. */
   default void dropModule(StreamState stream, int moduleId) {}

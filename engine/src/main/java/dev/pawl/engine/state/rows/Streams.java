@@ -195,6 +195,7 @@ public final class Streams implements RowKind {
     return row.toByteArray();
   }
 
+  @Override
   public long getSizeBytes() {
     return STREAM_BYTES * streamsById.size() + MODULE_BYTES * usagesByModuleId.size();
   }

@@ -79,6 +79,7 @@ public final class ProducerSequences implements RowKind {
     return size;
   }
 
+  @Override
   public long getSizeBytes() {
     return sizeBytes;
   }

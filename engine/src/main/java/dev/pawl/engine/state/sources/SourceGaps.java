@@ -123,6 +123,7 @@ public final class SourceGaps implements RowKind {
     return copy;
   }
 
+  @Override
   public long getSizeBytes() {
     return sizeBytes;
   }

@@ -106,6 +106,7 @@ public final class SourceNames implements RowKind {
     isDirty = false;
   }
 
+  @Override
   public long getSizeBytes() {
     return sizeBytes;
   }

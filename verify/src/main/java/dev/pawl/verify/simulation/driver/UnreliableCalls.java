@@ -3,7 +3,7 @@ package dev.pawl.verify.simulation.driver;
 import dev.pawl.client.internal.transport.Call;
 import dev.pawl.client.internal.transport.CallEnvironment;
 import dev.pawl.control.catalog.EpochStart;
-import dev.pawl.engine.state.ChangeResults;
+import dev.pawl.engine.changes.ChangeResults;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;

@@ -5,7 +5,11 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.KeyDigest;
 import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.instances.InstanceCache;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.sources.KeySequences;
@@ -25,52 +29,89 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a sequenced message against the applied sequences of its key. */
-public final class SequenceCheck {
+final class KeyDeduplicator implements Deduplicator {
   private static final Failure OUT_OF_ORDER =
       Failure.of(ErrorCode.OUT_OF_ORDER, "an earlier message of this key has not been applied");
 
   /** For one generation of all partitions together. Both generations take at most 8 MiB. */
   private static final int MAX_VERIFIED_COUNT = 1 << 18;
 
-  private final InstanceCache instances;
+  private final LeaderLog log;
   private final StreamDirectory directory;
+  private final StorageQuotas quotas;
+  private final InstanceCache instances;
+  private final KeyDigest keyDigest;
   private final KeySequences sequences = new KeySequences();
   private final WireWriter effects = new WireWriter();
   private final Slice effectsView = new Slice();
-  private final Slice digest = Slice.of(new byte[SequenceRows.DIGEST_BYTES]);
+  private final Slice digest;
 
   /** The newest verified message of each source and key. Forgetting one only causes a resend. */
   private LongHashSet verifiedIds = new LongHashSet();
 
   private LongHashSet olderVerifiedIds = new LongHashSet();
+
+  /** The row of the checked message's key. */
+  private byte[] checkedRow = Instances.ABSENT;
+
   private boolean isOutOfOrder;
   private boolean isOvertaking;
 
-  public SequenceCheck(InstanceCache instances, StreamDirectory directory) {
-    this.instances = instances;
+  KeyDeduplicator(
+      PartitionState state, LeaderLog log, StreamDirectory directory, StorageQuotas quotas) {
+    this.log = log;
     this.directory = directory;
+    this.quotas = quotas;
+    instances = state.getInstances();
+    keyDigest = new KeyDigest(directory);
+    digest = keyDigest.getLast();
   }
 
-  /** Returns what stands for the message's key. It is valid until the next call. */
-  public Slice computeDigest(MessageCursor message) {
-    return computeDigest(
-        message.getStreamId(), message.getArray(), message.getKeyOffset(), message.getKeyLength());
+  @Override
+  public void prefetch(Prefetcher prefetcher, MessageCursor message) {
+    prefetcher.addInstance(
+        instances.computeKeyHash(keyDigest.computeDigest(message)),
+        SequenceRows.getOwnerId(message.getStreamId()));
   }
 
-  public Slice computeDigest(int streamId, byte[] array, int offset, int length) {
-    Partitioner partitioner = directory.getDefinitions().getPartitioner();
-    Bytes.putLong(
-        digest.getArray(), 0, partitioner.computeKeyHash(streamId, array, offset, length));
-    Bytes.putLong(
-        digest.getArray(),
-        Long.BYTES,
-        partitioner.computeSecondKeyHash(streamId, array, offset, length));
-    return digest;
+  @Override
+  public void requestRows(MessageCursor message) {
+    if (!instances.isComplete()) {
+      findRow(message);
+    }
   }
 
-  /** Logs a message and its finished {@code execution}. The digest must be that of its key. */
-  void logMessage(
-      LeaderLog log, ActiveStream stream, MessageCursor message, byte[] row, Execution execution) {
+  @Override
+  public Verdict checkMessage(ActiveStream stream, MessageCursor message) {
+    byte[] row = findRow(message);
+    if (row == null) {
+      return Verdict.BLOCKED;
+    } else if (isDuplicate(message, row)) {
+      return Verdict.DUPLICATE;
+    }
+    checkedRow = row;
+    Failure rejection = checkUnapplied(stream, message);
+    return Verdict.of(
+        rejection != null || Instances.exists(row)
+            ? rejection
+            : quotas.checkNewSequenceRow(stream.tenant()));
+  }
+
+  /** The row may leave memory meanwhile, but only the tenant's own work changes it. */
+  @Override
+  public Resumption suspendMessage() {
+    byte[] row = checkedRow;
+    return (_, message) -> {
+      checkedRow = row;
+      instances.restore(row);
+      keyDigest.computeDigest(message);
+      return null;
+    };
+  }
+
+  @Override
+  public void logMessage(
+      ActiveStream stream, MessageCursor message, long keyHash, Execution execution) {
     effects.truncate(0);
     effects.writeRaw(digest.getArray(), 0, SequenceRows.DIGEST_BYTES);
     if (hasEpochs()) {
@@ -81,7 +122,7 @@ public final class SequenceCheck {
     }
     effectsView.wrap(effects.getArray(), 0, effects.getSize());
     log.appendSequencedMessage(
-        stream, effectsView, message.getSequence(), !Instances.exists(row), execution);
+        stream, effectsView, message.getSequence(), !Instances.exists(checkedRow), execution);
   }
 
   private boolean hasEpochs() {
@@ -102,12 +143,13 @@ public final class SequenceCheck {
   /**
    * Returns the row of the message's key, which may be absent, or null while it is being loaded.
    */
-  byte @Nullable [] findRow(MessageCursor message) {
-    return instances.find(SequenceRows.getOwnerId(message.getStreamId()), computeDigest(message));
+  private byte @Nullable [] findRow(MessageCursor message) {
+    return instances.find(
+        SequenceRows.getOwnerId(message.getStreamId()), keyDigest.computeDigest(message));
   }
 
-  /** Reads {@code row}, for this call and the next of {@link #checkMessage}. */
-  boolean isDuplicate(MessageCursor message, byte[] row) {
+  /** Reads {@code row}, for this call and the next of {@link #checkUnapplied}. */
+  private boolean isDuplicate(MessageCursor message, byte[] row) {
     SequenceRows.decode(row, message.getPreviousSequenceEpoch(), sequences);
     isOvertaking =
         message.getPreviousSequence() != Sources.NO_SEQUENCE
@@ -122,14 +164,14 @@ public final class SequenceCheck {
   }
 
   /** Returns why a message that is no duplicate must be refused, or null. It logs a reuse. */
-  @Nullable Failure checkMessage(LeaderLog log, ActiveStream stream, MessageCursor message) {
+  private @Nullable Failure checkUnapplied(ActiveStream stream, MessageCursor message) {
     SequenceRanges.Status status = sequences.getStatus(message.getSequence());
     if (message.getSequenceEpoch() != 0 && !hasEpochs()) {
       return Sources.SEQUENCE_EPOCH_UNSUPPORTED;
     } else if (isOutOfOrder) {
       return OUT_OF_ORDER;
     } else if (status == SequenceRanges.Status.APPLIED) {
-      return refuseReuse(log, stream, message);
+      return refuseReuse(stream, message);
     } else if (sequences.isEpochExpired()) {
       return Failure.of(
           ErrorCode.SEQUENCE_EXPIRED,
@@ -144,7 +186,7 @@ public final class SequenceCheck {
     return isOvertaking ? OUT_OF_ORDER : null;
   }
 
-  private Failure refuseReuse(LeaderLog log, ActiveStream stream, MessageCursor message) {
+  private Failure refuseReuse(ActiveStream stream, MessageCursor message) {
     String cause =
         sequences.hasHash(message.getSequence())
             ? "with another payload"

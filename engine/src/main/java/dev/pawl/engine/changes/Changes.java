@@ -1,6 +1,7 @@
-package dev.pawl.engine.runtime;
+package dev.pawl.engine.changes;
 
-import dev.pawl.engine.state.ChangeResults;
+import dev.pawl.engine.runtime.Call;
+import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Request.Done;
@@ -9,34 +10,37 @@ import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each administrative change to a partition once. Its result, a refusal included, is logged
  * in the same entry as its effects, and every later attempt gets that result.
  */
-public final class Changes {
+final class Changes {
   /** A message may quote the request, whose names have any length. */
   private static final int MAX_MESSAGE_LENGTH = 2_000;
 
   private static final Failure IN_PROGRESS =
       Failure.of(ErrorCode.OUTCOME_UNKNOWN, "an earlier attempt of this change is in progress");
 
-  private final LeaderContext leader;
+  private final LeaderLog log;
+  private final RandomGenerator random;
   private final ChangeResults results;
   private final Set<Long> runningNonces = new HashSet<>();
 
-  public Changes(LeaderContext leader) {
-    this.leader = leader;
-    results = leader.state().getChangeResults();
+  Changes(LeaderLog log, RandomGenerator random, ChangeResults results) {
+    this.log = log;
+    this.random = random;
+    this.results = results;
   }
 
-  public ChangeId issueChangeId() {
-    return new ChangeId(leader.loop().random().nextLong(), results.getDecidedCount(), 0, 0);
+  ChangeId issueChangeId() {
+    return new ChangeId(random.nextLong(), results.getDecidedCount(), 0, 0);
   }
 
   /** Returns whether {@code call} is the attempt that runs the change, or else answers it. */
-  public boolean tryStart(Call call, ChangeId changeId) {
+  boolean tryStart(Call call, ChangeId changeId) {
     byte[] result = results.findResult(changeId);
     if (result != null && result.length == 0) {
       call.replyAfterCommit(new Done());
@@ -62,7 +66,7 @@ public final class Changes {
       return false;
     }
     byte[] result = failure == null ? Bytes.EMPTY : encodeFailure(failure);
-    leader.log().appendChangeResult(changeId.nonce(), result);
+    log.appendChangeResult(changeId.nonce(), result);
     return true;
   }
 

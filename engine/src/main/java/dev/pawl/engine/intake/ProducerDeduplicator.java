@@ -2,11 +2,13 @@ package dev.pawl.engine.intake;
 
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
-import dev.pawl.engine.runtime.LeaderContext;
+import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.schedule.Tenant;
-import dev.pawl.engine.state.sources.OutboxIds;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -16,7 +18,7 @@ import dev.pawl.protocol.values.ClusterFeature;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a message against the mark of its source. */
-final class SourceCheck {
+final class ProducerDeduplicator implements Deduplicator {
   private static final Failure OUT_OF_ORDER =
       Failure.of(ErrorCode.OUT_OF_ORDER, "an earlier message of this source has not been applied");
   private static final Failure FENCED =
@@ -32,32 +34,83 @@ final class SourceCheck {
           ErrorCode.SOURCE_MISMATCH,
           "this source sent other content with the same sequence before");
 
-  private final LeaderContext leader;
+  private final PartitionState state;
+  private final LeaderLog log;
+  private final StreamDirectory directory;
   private final StorageQuotas quotas;
   private final ProducerSequences marks;
+  private final SourceFilters filters;
 
-  SourceCheck(LeaderContext leader, StorageQuotas quotas) {
-    this.leader = leader;
+  ProducerDeduplicator(
+      PartitionState state,
+      LeaderLog log,
+      StreamDirectory directory,
+      StorageQuotas quotas,
+      SourceFilters filters) {
+    this.filters = filters;
+    this.state = state;
+    this.log = log;
+    this.directory = directory;
     this.quotas = quotas;
-    marks = leader.state().getMarks();
+    marks = state.getMarks();
+  }
+
+  @Override
+  public void prefetch(Prefetcher prefetcher, MessageCursor message) {
+    prefetcher.addMark(message.getStreamId(), message.getSourceId());
+  }
+
+  @Override
+  public Verdict checkMessage(ActiveStream stream, MessageCursor message) {
+    int mark = findOrOpenMark(message, stream.tenant());
+    Failure rejection = checkMark(message, stream.tenant(), mark);
+    if (rejection != null) {
+      return Verdict.of(rejection);
+    } else if (mark != ProducerSequences.NO_SLOT
+        && message.getSequence() <= marks.getSequence(mark)) {
+      return Verdict.DUPLICATE;
+    } else if (isFiltered(stream, message)) {
+      moveMark(stream, message);
+      return Verdict.DUPLICATE;
+    }
+    return Verdict.NEW;
+  }
+
+  /** Returns whether the backup from which the stream was restored had applied the message. */
+  boolean isFiltered(ActiveStream stream, MessageCursor message) {
+    return stream.definition().isRestored()
+        && Sources.isNamed(message.getSourceId())
+        && filters.isFiltered(message);
+  }
+
+  /** The source may be fenced meanwhile. */
+  @Override
+  public Resumption suspendMessage() {
+    return (stream, message) ->
+        checkMark(message, stream.tenant(), marks.find(stream.id(), message.getSourceId()));
+  }
+
+  @Override
+  public void logMessage(
+      ActiveStream stream, MessageCursor message, long keyHash, Execution execution) {
+    moveMark(stream, message);
+    log.appendMessage(stream, keyHash, execution);
   }
 
   /** Returns the slot of the message's mark, after opening one if the message may. */
-  int findOrOpenMark(MessageCursor message, Tenant tenant) {
+  private int findOrOpenMark(MessageCursor message, Tenant tenant) {
     int mark = marks.find(message.getStreamId(), message.getSourceId());
     if (mark != ProducerSequences.NO_SLOT
         || !opensOnDemand(message)
         || quotas.checkOpen(tenant, message.getStreamId()) != null) {
       return mark;
     }
-    leader
-        .log()
-        .append(
-            RecordType.OPEN_SOURCE,
-            tenant.getId(),
-            message.getStreamId(),
-            message.getSourceId(),
-            getNamedEpoch(message));
+    log.append(
+        RecordType.OPEN_SOURCE,
+        tenant.getId(),
+        message.getStreamId(),
+        message.getSourceId(),
+        getNamedEpoch(message));
     return marks.find(message.getStreamId(), message.getSourceId());
   }
 
@@ -72,20 +125,18 @@ final class SourceCheck {
   }
 
   /** Moves the mark to the next message of its source, in the open entry. */
-  void moveMark(ActiveStream stream, MessageCursor message) {
+  private void moveMark(ActiveStream stream, MessageCursor message) {
     if (Sources.isNamed(message.getSourceId())
         && (message.getEpoch() & Sources.FIRST_OF_OPEN) != 0
         && message.getSequence() - 1 > message.getPreviousSequence()
-        && leader.loop().directory().getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)) {
-      leader.log().appendSourceGap(stream, message.getSourceId(), message.getSequence());
+        && directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)) {
+      log.appendSourceGap(stream, message.getSourceId(), message.getSequence());
     }
-    leader
-        .log()
-        .appendMark(stream, message.getSourceId(), message.getSequence(), message.getChecksum());
+    log.appendMark(stream, message.getSourceId(), message.getSequence(), message.getChecksum());
   }
 
   /** Returns why the message is neither the next of its source nor a duplicate, or null. */
-  @Nullable Failure checkMessage(MessageCursor message, Tenant tenant, int mark) {
+  private @Nullable Failure checkMark(MessageCursor message, Tenant tenant, int mark) {
     boolean isNamed = Sources.isNamed(message.getSourceId());
     if (mark == ProducerSequences.NO_SLOT) {
       if (isNamed) {
@@ -114,31 +165,11 @@ final class SourceCheck {
   }
 
   /**
-   * Like {@link #checkMessage}, for a forwarded message. Its previous one is the last that is still
-   * in its outbox. An accepted loss on either side can leave the mark above that, but not below.
-   */
-  @Nullable Failure checkForwarded(MessageCursor message, Tenant tenant, long markedSequence) {
-    StreamDirectory directory = leader.loop().directory();
-    int sendingPartition = OutboxIds.getPartition(message.getSourceId());
-    // A message that its sender has lost was delayed, so no sender awaits this answer.
-    if (message.getPreviousSequence() > markedSequence
-        || directory.getDefinitions().isPositionLost(sendingPartition, message.getSequence())) {
-      return OUT_OF_ORDER;
-    } else if (markedSequence != Sources.NO_SEQUENCE) {
-      return null;
-    }
-    int sendingStreamId = OutboxIds.getStreamId(message.getSourceId());
-    return directory.find(sendingStreamId) == null
-        ? directory.explainMissing(sendingStreamId)
-        : quotas.checkNewForwardMark(tenant);
-  }
-
-  /**
    * Returns whether a mark that a message with this epoch had made would still exist. An epoch is
    * ahead of the elapsed time only if the partition has lost the entry that issued it.
    */
   private boolean isEpochValid(long epoch) {
-    long elapsedMillis = leader.state().getElapsedMillis();
+    long elapsedMillis = state.getElapsedMillis();
     return epoch >= Math.max(0, elapsedMillis - Sources.MARK_RETENTION_MILLIS)
         && epoch <= elapsedMillis;
   }

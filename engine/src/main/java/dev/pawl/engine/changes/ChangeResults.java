@@ -1,4 +1,4 @@
-package dev.pawl.engine.state;
+package dev.pawl.engine.changes;
 
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.Table;
@@ -71,7 +71,8 @@ public final class ChangeResults implements RowKind {
     }
   }
 
-  int getSizeBytes() {
+  @Override
+  public long getSizeBytes() {
     return sizeBytes;
   }
 

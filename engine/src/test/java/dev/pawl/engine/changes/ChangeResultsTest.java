@@ -1,4 +1,4 @@
-package dev.pawl.engine.state;
+package dev.pawl.engine.changes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
