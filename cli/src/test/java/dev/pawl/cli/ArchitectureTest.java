@@ -1,6 +1,7 @@
 package dev.pawl.cli;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.stream.Collectors.counting;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The dependency rules of all modules. It lives here because this module sees every other. */
 class ArchitectureTest {
   private static final int MAX_CLASSES_PER_PACKAGE = 30;
+  private static final String FEATURE = "dev.pawl.engine.feature.Feature";
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -87,6 +89,7 @@ class ArchitectureTest {
         "sandbox",
         "storage",
         "replication",
+        "engine",
         "control",
         "client.internal",
         "server",
@@ -106,6 +109,35 @@ class ArchitectureTest {
         .allSatisfy(
             (name, classCount) ->
                 assertThat(classCount).as(name).isLessThanOrEqualTo(MAX_CLASSES_PER_PACKAGE));
+  }
+
+  /** Any other class of the engine gets only the collaborators that it uses. */
+  @Test
+  void onlyFeaturesSeeTheScopesOfTheEngine() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.pawl.engine.*..")
+        .and()
+        .resideOutsideOfPackage("dev.pawl.engine.feature")
+        .and()
+        .doNotImplement(FEATURE)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "dev\\.pawl\\.engine\\..*\\.(LoopServices|ReplicaScope|LeaderScope|SharedServices)")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyOneListNamesTheFeaturesOfTheEngine() {
+    classes()
+        .that()
+        .implement(FEATURE)
+        .should()
+        .onlyBeAccessed()
+        .byClassesThat(
+            JavaClass.Predicates.implement(FEATURE).or(JavaClass.Predicates.simpleName("Features")))
+        .check(CLASSES);
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.pawl.protocol.PartitionRequest.ReadLogs;
 
 /** Provides the {@link Callbacks}, and keeps the guests' log lines. */
 public final class ExecutionFeature implements Feature {
-
   @Override
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();

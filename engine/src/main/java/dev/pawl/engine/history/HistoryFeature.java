@@ -15,7 +15,6 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 
 /** Replays and rebuilds of instances from the log's history. */
 public final class HistoryFeature implements Feature {
-
   @Override
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();

@@ -18,7 +18,6 @@ import dev.pawl.protocol.PartitionRequest.RetireVersions;
 
 /** Reads, lists, writes and migrates instances. It provides the {@link InstanceRequests}. */
 public final class InstancesFeature implements Feature {
-
   @Override
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();

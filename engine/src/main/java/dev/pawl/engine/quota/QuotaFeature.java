@@ -7,7 +7,6 @@ import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 
 /** Provides the {@link StorageQuotas}, and takes part in the loans between partitions. */
 public final class QuotaFeature implements Feature {
-
   @Override
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();

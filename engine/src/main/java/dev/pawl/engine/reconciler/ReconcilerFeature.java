@@ -12,7 +12,6 @@ import dev.pawl.protocol.PartitionRequest.CheckStream;
  * Follows the catalog, and runs every feature's sweeps. It provides the {@link CatalogReconciler}.
  */
 public final class ReconcilerFeature implements Feature {
-
   @Override
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();

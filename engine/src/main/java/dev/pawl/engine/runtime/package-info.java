@@ -1,4 +1,4 @@
-/** What a leader gives its features: the open entry, calls, queues and the catalog's streams. */
+/** What a leader gives its features: the open entry, calls, queues and the loop's budgets. */
 @NullMarked
 package dev.pawl.engine.runtime;
 
