@@ -65,7 +65,9 @@ Deleting the leader's wait for a snapshot of its own term failed four tests of t
 
 For such entries only, two cases are weaker than in 0.2.0. A disk that is replaced while its peer is demoted gets no second copy of the inputs since the leader's last flush. And below cluster version 4, a copy does not wait for a silent replica that a move has already removed.
 
-## Open: omitted-inputs
+## Left open at first: omitted-inputs
+
+It is [fixed since](omitted-inputs.md).
 
 A model-run review found that this change had deleted two passing tests of the first of those cases, and had stopped omitting inputs in the test of a move beside two dead sources. `OmittedInputsCopyTest` has them again, unchanged, and all fail:
 

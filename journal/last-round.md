@@ -91,7 +91,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [fatigue-edge](bug-fatigue-edge.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `DetectorExamplesTest.wrongTimesFromJustBeforeASilentBreakRaiseNoCertainLimit` |
 | [stale-marker](marker-expiry.md) | fixed | `MarkerFileTest.returnFromAnotherDataDirectoryIsNotProven`, `ProvenRestartTest.staleMarkerIsNotConfirmedByAVoterThatAnOverrideSkipped`, `StaleMarkerProbe` |
 | [history-start](bug-history-start.md) | fixed in 0.3.0 | `HistoryStartTest` |
-| [omitted-inputs](complete-replicas.md#open-omitted-inputs) | open | `OmittedInputsCopyTest` (fails) |
+| [omitted-inputs](omitted-inputs.md) | fixed in 0.3.0 | `OmittedInputsCopyTest` |
 | [forwarded-silence](pipeline-holds.md) | fixed | `SilenceAlertPropertyTest.onlyTheSilentKeyAlertsInLaterStages`, `TimeTest.forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert` |
 | [fixes11/03](bug-fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |

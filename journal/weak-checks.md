@@ -13,7 +13,7 @@ A model-run review read the tests that changed in 0.3.0. It found these weak che
 
 Two other findings were acted on:
 
-- Deleted cases of `HistoryCopyTest` are back as expected failures ([omitted-inputs](complete-replicas.md#open-omitted-inputs)).
+- Deleted cases of `HistoryCopyTest` are back as expected failures ([omitted-inputs](omitted-inputs.md)).
 - `DataLossTest.acceptedLossAppliesNoRemovalThatTheLostSuccessorDidNotApply` asserted nothing after the loss if the successor had applied the removal. "It stays removed" would be wrong: in 8 of the 64 such runs, the loss undoes a removal that was never answered.
   The test now demands that an answered removal stays (37 runs), and that the tenant and its stream stay or go together.
 

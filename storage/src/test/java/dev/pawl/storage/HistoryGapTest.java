@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -82,6 +83,37 @@ class HistoryGapTest {
     node.restart();
     assertThat(describeEntries(node.readHistory(1, 400))).isEqualTo(describeEntries(entries));
     assertThat(node.findHistoryGap(1)).isEmpty();
+  }
+
+  /** Entries 1 to 10 are in one copied file, and the others in the WAL. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 7, 30})
+  void copyAddsTheInputsThatEntriesLack(int entriesPerChunk) {
+    List<LogEntry> entries = new ArrayList<>();
+    List<LogEntry> withoutInputs = new ArrayList<>();
+    for (long index = 1; index <= 21; index++) {
+      byte[] payload = TestNode.createEntry(index, 1, 1000).payload();
+      entries.add(new LogEntry(index, 1, LogEntry.COMMAND, payload));
+      withoutInputs.add(new LogEntry(index, 1, LogEntry.COMMAND_WITHOUT_INPUTS, new byte[1]));
+    }
+    entries.forEach(source.getLog(1)::append);
+    node.getLog(1).reset(10, 1);
+    withoutInputs.subList(10, 21).forEach(node.getLog(1)::append);
+    node.importHistory(
+        1, new HistoryGap(11, 1), new HistoryChunk(withoutInputs.subList(0, 10).reversed(), 0));
+
+    for (long index = 20; index > 0; index--) {
+      if (node.readHistory(1, index).getLast().type() != LogEntry.COMMAND) {
+        HistoryGap gap = new HistoryGap(index + 1, 1);
+        node.importHistory(1, gap, source.exportHistory(1, gap, entriesPerChunk * 1000));
+        node.restart();
+      }
+    }
+
+    assertThat(describeEntries(node.readHistory(1, 20)))
+        .isEqualTo(describeEntries(entries.subList(0, 20)));
+    assertThat(node.findHistoryGap(1)).isEmpty();
+    assertThat(node.getDamagedFileCount()).isZero();
   }
 
   private static IntStream getSeeds() {

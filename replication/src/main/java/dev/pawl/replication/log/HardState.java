@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     for them. Each is saved before it is appended, so some may not be in the log.
  * @param lineage present once the replica has been normal, from cluster version 4
  * @param isHistoryComplete whether a {@link HistoryCopy} has ended since the log's last reset, from
- *     cluster version 4. A gap at the start of the history then holds only what has expired.
+ *     cluster version 4. A gap at the start of the history then holds only what has expired, and no
+ *     entry lacks inputs that a member has.
  */
 public record HardState(
     long term,

@@ -29,6 +29,7 @@ public final class ReplicaLog {
   private final WalSyncer walSyncer;
   private final Scheduler scheduler;
   private final EntryCache cache;
+  private final OmittedInputs omittedInputs;
   private final Runnable onWrite;
   private final Set<Integer> retainingFollowerIds = new HashSet<>();
 
@@ -60,6 +61,7 @@ public final class ReplicaLog {
       hardState = hardState.withLineage(null);
     }
     durableHardState = hardState;
+    omittedInputs = new OmittedInputs(hardState.isHistoryComplete() ? 0 : wal.getLastIndex());
     nodeId = host.nodeId;
   }
 
@@ -169,6 +171,10 @@ public final class ReplicaLog {
     }
   }
 
+  public OmittedInputs getOmittedInputs() {
+    return omittedInputs;
+  }
+
   public void saveHistoryComplete(boolean isComplete) {
     if (isComplete != hardState.isHistoryComplete()) {
       saveHardState(hardState.withHistoryComplete(isComplete));
@@ -247,6 +253,9 @@ public final class ReplicaLog {
     if (entry.type() == EntryTypes.MEMBERSHIP) {
       saveMembershipEntry(entry);
       demotionExpiryNanos = scheduler.getNowNanos() + EntryCache.MAX_ABSENCE_NANOS;
+    } else if (entry.type() == LogEntry.COMMAND_WITHOUT_INPUTS) {
+      saveHistoryComplete(false);
+      omittedInputs.addEntry(entry.index(), hardState.hasLostData());
     }
     wal.append(entry);
     walSyncer.onAppended(EntryCache.getSizeBytes(entry));

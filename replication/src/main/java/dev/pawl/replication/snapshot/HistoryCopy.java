@@ -2,6 +2,7 @@ package dev.pawl.replication.snapshot;
 
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.log.OmittedInputs;
 import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.loop.Peers;
 import dev.pawl.replication.quorum.LogPosition;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * that. It is complete when no gap is left, when a chunk exceeds the budgets of history, or when a
  * round proves that nothing older exists. Any other outcome is retried, without a time limit.
  *
+ * <p>After the other gaps, an entry without its inputs counts as one; see {@link OmittedInputs}.
+ *
  * <p>The completion is stored. After a restart, the copy still takes what any member has, but waits
  * for none.
  */
@@ -43,6 +46,9 @@ public final class HistoryCopy {
 
   /** The result of the last search, or null before the first. */
   private @Nullable HistoryGap gap;
+
+  /** Whether the last entry of {@link #gap} is stored, but without its inputs. */
+  private boolean isInputGap;
 
   private @Nullable HistoryRound round;
 
@@ -74,13 +80,15 @@ public final class HistoryCopy {
   public boolean isPending() {
     return host.isHistoryCopyEnabled
         && group.id != Replica.CATALOG_GROUP_ID
-        && !isComplete()
+        && (!isComplete() || getInputSearchIndex() > 0)
         && getWal().hasSpaceForHistory();
   }
 
   /** See {@link ReplicaStatus#isRestoringHistory}. */
   public boolean isRestoring() {
+    // After an upgrade, all nodes lack inputs at once, each of which has two other copies.
     return isPending()
+        && (!isComplete() || group.log.getOmittedInputs().isReplacingLostData())
         && !isAwaitingOnlyDownMembers()
         && (group.log.getHardState().joinVersion() == 0
             || !group.log.getMembership().isVoter(host.nodeId));
@@ -94,7 +102,9 @@ public final class HistoryCopy {
   HistoryCoverage getCoverage(HistoryRequest request) {
     long index = request.successor().index();
     if (index > group.log.getCommitIndex()
-        || (isPending() && (gap == null || precedesGap(request, gap)))) {
+        || (isPending()
+            && !isComplete()
+            && (gap == null || isInputGap || precedesGap(request, gap)))) {
       return HistoryCoverage.BEHIND;
     }
     return isComplete() && getWal().hasSpaceForHistory()
@@ -112,7 +122,7 @@ public final class HistoryCopy {
     } else if (isPending()
         && group.isNormal()
         && group.log.getCommitIndex() > 0
-        && (gap == null || host.runningHistoryCopy == null)) {
+        && ((gap == null && !isComplete()) || host.runningHistoryCopy == null)) {
       findGap();
     }
   }
@@ -129,7 +139,7 @@ public final class HistoryCopy {
       lastSourceId = hasEntries ? senderId : lastSourceId;
       round.addAnswer(correctWriteTime(senderId, response.chunk()), response.coverage());
       continueRound(round, gap);
-    } else if (isLate && hasEntries) {
+    } else if (isLate && hasEntries && !isInputGap) {
       // This source may keep a longer history than the one that has ended the copy.
       completedDamageCount = INCOMPLETE;
     }
@@ -169,11 +179,53 @@ public final class HistoryCopy {
     return group.log.getWal();
   }
 
+  /** From cluster version 4, no leader omits inputs. */
+  private long getInputSearchIndex() {
+    return group.log.getOmittedInputs().getSearchIndex(host.isHistoryCompletionStored);
+  }
+
   private void findGap() {
+    if (isComplete()) {
+      findInputGap();
+      return;
+    }
     isAwaitingStorage = true;
     searchedDamageCount = getWal().getDamageCount();
     long commitIndex = group.log.getCommitIndex();
     getWal().findHistoryGap(found -> onGapFound(found, commitIndex));
+  }
+
+  private void findInputGap() {
+    long index = getInputSearchIndex();
+    if (index == 0) {
+      markComplete();
+      return;
+    }
+    isAwaitingStorage = true;
+    host.runningHistoryCopy = this;
+    long commitIndex = group.log.getCommitIndex();
+    InputSearch search = new InputSearch(index);
+    getWal()
+        .readHistory(
+            Math.min(index + 1, group.log.getLastIndex()),
+            search,
+            () -> {
+              isAwaitingStorage = false;
+              if (isClosed) {
+                return;
+              }
+              group
+                  .log
+                  .getOmittedInputs()
+                  .advanceSearch(index, search.getSearchIndex(!isComplete()));
+              gap = search.getGap();
+              isInputGap = true;
+              if (gap == null) {
+                findGap();
+              } else {
+                startRound(gap, commitIndex);
+              }
+            });
   }
 
   private void onGapFound(@Nullable HistoryGap found, long commitIndex) {
@@ -182,18 +234,25 @@ public final class HistoryCopy {
       return;
     }
     gap = found;
+    isInputGap = false;
     if (found != null && searchedDamageCount > 0) {
       // This gap may be newer than the stored completion.
       group.log.saveHistoryComplete(false);
     }
     if (found == null) {
       markComplete();
-    } else if (found.successorIndex() > commitIndex) {
+    } else {
+      startRound(found, commitIndex);
+    }
+  }
+
+  private void startRound(HistoryGap found, long commitIndex) {
+    if (found.successorIndex() > commitIndex) {
       requestSuccessor(found);
       scheduleRetry(host.heartbeatIntervalNanos);
     } else if (host.runningHistoryCopy == null || equals(host.runningHistoryCopy)) {
       host.runningHistoryCopy = this;
-      round = new HistoryRound(group, lastSourceId);
+      round = new HistoryRound(group, lastSourceId, isInputGap);
       continueRound(round, found);
     }
   }
@@ -221,9 +280,12 @@ public final class HistoryCopy {
     silentMemberIds = chunk.entries().isEmpty() ? current.getSilentMemberIds() : List.of();
     if (!chunk.entries().isEmpty()) {
       isAwaitingStorage = true;
-      getWal().importHistory(requested, chunk, this::onImported);
+      getWal().importHistory(requested, chunk, result -> onImported(requested, result));
     } else if (current.isHistoryExhausted()) {
-      markComplete();
+      endSearch(requested);
+    } else if (current.getLostInputCount() > 0) {
+      skipInputs(requested, current.getLostInputCount());
+      findGap();
     } else {
       scheduleRetry(host.electionTimeoutNanos);
     }
@@ -256,27 +318,44 @@ public final class HistoryCopy {
     }
   }
 
-  private void onImported(HistoryGap.ImportResult result) {
+  private void onImported(HistoryGap filled, HistoryGap.ImportResult result) {
     isAwaitingStorage = false;
     if (isClosed) {
       return;
     }
     switch (result) {
-      case STORED -> findGap();
-      case OVER_BUDGET -> markComplete();
+      case STORED -> {
+        skipInputs(filled, 1);
+        findGap();
+      }
+      case OVER_BUDGET -> endSearch(filled);
       case FAILED -> scheduleRetry(host.electionTimeoutNanos);
     }
   }
 
+  /** Nothing before the successor of {@code last} can be copied. */
+  private void endSearch(HistoryGap last) {
+    skipInputs(last, last.successorIndex() - 1);
+    markComplete();
+  }
+
+  private void skipInputs(HistoryGap skipped, long entryCount) {
+    if (isInputGap) {
+      long index = skipped.successorIndex() - 1;
+      group.log.getOmittedInputs().advanceSearch(index, index - entryCount);
+    }
+  }
+
+  /** Ends the search for gaps. That for inputs continues at the next heartbeat. */
   private void markComplete() {
-    completedDamageCount = searchedDamageCount;
+    completedDamageCount = isInputGap ? completedDamageCount : searchedDamageCount;
     silentMemberIds = List.of();
     saveCompletionIfEnabled();
     releaseTurn();
   }
 
   private void saveCompletionIfEnabled() {
-    if (host.isHistoryCompletionStored && isComplete()) {
+    if (host.isHistoryCompletionStored && isComplete() && getInputSearchIndex() == 0) {
       group.log.saveHistoryComplete(true);
     }
   }

@@ -20,6 +20,10 @@ import java.util.stream.Stream;
  */
 final class HistoryRound {
   private final LocalReplica group;
+
+  /** Whether this replica has the entries, and needs only their inputs. */
+  private final boolean isInputGap;
+
   private final Queue<Integer> sourceIds = new ArrayDeque<>();
 
   /** The members that may have what the answers so far lack: unasked, silent or behind. */
@@ -29,7 +33,8 @@ final class HistoryRound {
   private HistoryChunk chunk = HistoryChunk.EMPTY;
   private boolean hasCompleteSource;
 
-  HistoryRound(LocalReplica group, int preferredId) {
+  HistoryRound(LocalReplica group, int preferredId, boolean isInputGap) {
+    this.isInputGap = isInputGap;
     this.group = group;
     List<Integer> memberIds = group.log.getMembership().getAllMembers();
     awaitedIds = new HashSet<>(memberIds);
@@ -74,17 +79,26 @@ final class HistoryRound {
     return chunk.entries().isEmpty()
         && (hasCompleteSource
             || awaitedIds.isEmpty()
-            || group.log.getHardState().isHistoryComplete());
+            || (!isInputGap && group.log.getHardState().isHistoryComplete()));
+  }
+
+  /** Returns how many of the chunk's newest entries have their inputs on no member. */
+  int getLostInputCount() {
+    return awaitedIds.isEmpty()
+        ? (int) chunk.entries().stream().takeWhile(HistoryRound::lacksInputs).count()
+        : 0;
   }
 
   /**
-   * Returns the entries to store, possibly none. A stored entry is final, so one without inputs is
-   * taken only at the start of a chunk for which every member has answered.
+   * Returns the entries to store, possibly none. An entry without inputs is taken only at the start
+   * of a chunk for which every member has answered.
    */
   HistoryChunk getChunkToStore() {
     List<LogEntry> entries = chunk.entries();
     int count = (int) entries.stream().takeWhile(entry -> !lacksInputs(entry)).count();
-    if (count == entries.size() || (count == 0 && awaitedIds.isEmpty())) {
+    if (isInputGap) {
+      return new HistoryChunk(entries.subList(0, count), chunk.writeMillis());
+    } else if (count == entries.size() || (count == 0 && awaitedIds.isEmpty())) {
       return chunk;
     }
     // A gap closes when a chunk overlaps the older log, whose copy of the entry a read prefers.

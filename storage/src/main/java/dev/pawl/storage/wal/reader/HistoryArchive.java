@@ -72,6 +72,10 @@ public final class HistoryArchive {
     boolean contains(long index) {
       return index >= firstIndex && index < key.successorIndex();
     }
+
+    ChunkFile withSize(long bytes) {
+      return new ChunkFile(key, firstIndex, firstTerm, writeMillis, bytes);
+    }
   }
 
   /**
@@ -180,14 +184,15 @@ public final class HistoryArchive {
     return damagedFiles.contains(file);
   }
 
-  /** Returns an intact file with an entry at {@code index}, which is damaged in the WAL. */
-  synchronized @Nullable ChunkFile findReplacement(GroupIndex group, long index) {
+  /**
+   * Returns the intact files with an entry at {@code index}, whether or not they are in a chain.
+   */
+  synchronized List<ChunkFile> findIntactFiles(GroupIndex group, long index) {
     LogState state = group.getState();
     Key first = new Key(group.getGroupId(), state.getGeneration(), index + 1, 0);
     return filesByKey.subMap(first, first.withSuccessor(Long.MAX_VALUE, 0)).values().stream()
         .filter(file -> file.contains(index) && !damagedFiles.contains(file))
-        .findFirst()
-        .orElse(null);
+        .toList();
   }
 
   long getSegmentMillis(long segmentNumber) {
@@ -246,9 +251,18 @@ public final class HistoryArchive {
       try {
         decodeEntries(
             file, scrubber.readBytes(getPath(file, ".history"), 0, (int) file.sizeBytes()));
-      } catch (DamagedDataException damage) {
-        markDamagedIfRetained(file, damage);
+      } catch (DamagedDataException _) {
+        verifyWholeFile(file);
       }
+    }
+  }
+
+  /** A file that is being rewritten may have another size than the listed one. */
+  private void verifyWholeFile(ChunkFile file) throws IOException {
+    try {
+      readEntries(file);
+    } catch (DamagedDataException _) {
+      // The read has counted the damage.
     }
   }
 
@@ -289,28 +303,77 @@ public final class HistoryArchive {
     return entries;
   }
 
-  /** Replaces any file with {@code key}, which is then a damaged one. */
+  /** Replaces a damaged file with {@code key}. An intact one gets the inputs that it lacks. */
   ImportResult addChunk(Key key, HistoryChunk chunk) throws IOException {
-    List<LogEntry> entries = truncateAtOlderFile(key, chunk.entries());
-    WireWriter writer = new WireWriter();
-    for (LogEntry entry : entries.reversed()) {
-      writer.writeVarint(entry.term()).writeByte(entry.type()).writeSized(entry.payload());
+    if (!hasSpace()) {
+      return ImportResult.FAILED;
     }
-    byte[] bytes = writer.writeInt(0).toByteArray();
-    int end = bytes.length - Integer.BYTES;
-    Bytes.putInt(bytes, end, SegmentFormat.computeChecksum(bytes, 0, end));
+    ChunkFile intact = findIntactFile(key);
+    if (intact != null) {
+      return addInputs(intact, chunk.entries());
+    }
+    List<LogEntry> entries = truncateAtOlderFile(key, chunk.entries());
+    byte[] bytes = encodeEntries(entries.reversed());
     LogEntry first = entries.getLast();
     long writeMillis = Math.min(chunk.writeMillis(), context.clock().getEpochMillis());
     ChunkFile file = new ChunkFile(key, first.index(), first.term(), writeMillis, bytes.length);
-    if (!hasSpace()) {
-      return ImportResult.FAILED;
-    } else if (isExpired(file, bytes.length, false)) {
+    if (isExpired(file, bytes.length, false)) {
       return ImportResult.OVER_BUDGET;
     }
     ChunkFile replaced = removeFile(key);
     if (replaced != null) {
       deleteFile(replaced);
     }
+    if (!tryWriteFile(file, bytes)) {
+      return ImportResult.FAILED;
+    }
+    try {
+      files.createFile(getPath(file, MARKER_SUFFIX));
+    } catch (IOException error) {
+      LOGGER.log(
+          System.Logger.Level.WARNING, "Cannot create " + getPath(file, MARKER_SUFFIX), error);
+    }
+    files.syncDirectory(directory);
+    addFile(file);
+    return ImportResult.STORED;
+  }
+
+  /** The file keeps its name, so a crash leaves either content. */
+  private ImportResult addInputs(ChunkFile file, List<LogEntry> wholeEntries) throws IOException {
+    List<LogEntry> entries;
+    try {
+      entries = new ArrayList<>(readEntries(file));
+    } catch (DamagedDataException _) {
+      return ImportResult.FAILED;
+    }
+    if (entries.isEmpty()) {
+      return ImportResult.OVER_BUDGET;
+    }
+    wholeEntries.stream()
+        .filter(entry -> file.contains(entry.index()) && entry.type() == LogEntry.COMMAND)
+        .forEach(entry -> entries.set((int) (entry.index() - file.firstIndex()), entry));
+    byte[] bytes = encodeEntries(entries);
+    if (!tryWriteFile(file, bytes)) {
+      return ImportResult.FAILED;
+    }
+    if (!tryRelistFile(file, file.withSize(bytes.length))) {
+      deleteFile(file);
+    }
+    return ImportResult.STORED;
+  }
+
+  private static byte[] encodeEntries(List<LogEntry> entries) {
+    WireWriter writer = new WireWriter();
+    for (LogEntry entry : entries) {
+      writer.writeVarint(entry.term()).writeByte(entry.type()).writeSized(entry.payload());
+    }
+    byte[] bytes = writer.writeInt(0).toByteArray();
+    int end = bytes.length - Integer.BYTES;
+    Bytes.putInt(bytes, end, SegmentFormat.computeChecksum(bytes, 0, end));
+    return bytes;
+  }
+
+  private boolean tryWriteFile(ChunkFile file, byte[] bytes) throws IOException {
     Path partialPath = getPath(file, PARTIAL_SUFFIX);
     try {
       files.createFile(partialPath);
@@ -322,18 +385,25 @@ public final class HistoryArchive {
     } catch (IOException error) {
       LOGGER.log(System.Logger.Level.WARNING, "Cannot write " + partialPath, error);
       files.delete(partialPath);
-      return ImportResult.FAILED;
+      return false;
     }
     files.syncDirectory(directory);
-    try {
-      files.createFile(getPath(file, MARKER_SUFFIX));
-    } catch (IOException error) {
-      LOGGER.log(
-          System.Logger.Level.WARNING, "Cannot create " + getPath(file, MARKER_SUFFIX), error);
+    return true;
+  }
+
+  private synchronized @Nullable ChunkFile findIntactFile(Key key) {
+    ChunkFile file = filesByKey.get(key);
+    return file == null || damagedFiles.contains(file) ? null : file;
+  }
+
+  /** Returns false if {@code file} has expired. */
+  private synchronized boolean tryRelistFile(ChunkFile file, ChunkFile rewritten) {
+    boolean isRetained = file.equals(filesByKey.get(file.key()));
+    if (isRetained) {
+      unlistFile(file);
+      addFile(rewritten);
     }
-    files.syncDirectory(directory);
-    addFile(file);
-    return ImportResult.STORED;
+    return isRetained;
   }
 
   /** Files form a chain, so a chunk that replaces a damaged one ends where that did. */

@@ -34,6 +34,11 @@ public final class HistoryCursor {
   /** The file that has replaced the last damaged entry of the WAL. */
   private HistoryArchive.@Nullable ChunkFile replacement;
 
+  /** The last file that was read for the inputs of an entry that lacks them. */
+  private HistoryArchive.@Nullable ChunkFile inputsFile;
+
+  private List<LogEntry> inputsEntries = List.of();
+
   /** The time from which the last entry that was found expires. */
   private long writeMillis;
 
@@ -69,6 +74,44 @@ public final class HistoryCursor {
 
   /** Returns the entry at {@code index}, or null if it is not retained. */
   @Nullable LogEntry find(long index) throws IOException {
+    LogEntry entry = findInWalOrChain(index);
+    return entry != null && entry.type() == LogEntry.COMMAND_WITHOUT_INPUTS
+        ? addInputs(entry)
+        : entry;
+  }
+
+  /** Returns {@code entry} unchanged unless an intact file has it with its inputs. */
+  private LogEntry addInputs(LogEntry entry) throws IOException {
+    LogEntry whole = findInInputsFile(entry);
+    if (whole == null) {
+      for (HistoryArchive.ChunkFile file : archive.findIntactFiles(group, entry.index())) {
+        if (whole == null && !file.equals(loadedFile) && !file.equals(inputsFile)) {
+          try {
+            inputsEntries = archive.readEntries(file);
+            inputsFile = file;
+            whole = findInInputsFile(entry);
+          } catch (DamagedDataException _) {
+            // The archive has counted the damage, and a replay asks the other replicas.
+          }
+        }
+      }
+    }
+    return Objects.requireNonNullElse(whole, entry);
+  }
+
+  private @Nullable LogEntry findInInputsFile(LogEntry entry) {
+    if (inputsFile == null || inputsEntries.isEmpty() || !inputsFile.contains(entry.index())) {
+      return null;
+    }
+    LogEntry whole = inputsEntries.get((int) (entry.index() - inputsFile.firstIndex()));
+    if (whole.term() != entry.term() || whole.type() != LogEntry.COMMAND) {
+      return null;
+    }
+    writeMillis = Math.min(writeMillis, inputsFile.writeMillis());
+    return whole;
+  }
+
+  private @Nullable LogEntry findInWalOrChain(long index) throws IOException {
     if (index >= lastRangeStartIndex) {
       return findInWal(index);
     }
@@ -94,7 +137,7 @@ public final class HistoryCursor {
     try {
       entry = walCursor.find(index);
     } catch (DamagedDataException damage) {
-      replacement = archive.findReplacement(group, index);
+      replacement = archive.findIntactFiles(group, index).stream().findFirst().orElse(null);
       entry = findInReplacement(index);
       if (entry == null) {
         throw damage;
