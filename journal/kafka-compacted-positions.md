@@ -73,3 +73,12 @@ So no record that Kafka retains is skipped; what is missing is the report of rec
 | A mark without its record counts as verified | `ROLLED_BACK_AND_COMPACTED` 17 |
 | No entry counts | `COMPACTED` 1 and `KEYS_COMPACTED` 2, which allow no error |
 | The entry of a later record does not count | `KEYS_COMPACTED` 574 |
+
+## Two marks at one position
+
+A test on real processes then found another silent skip, without compaction. The start that reports a reuse may first apply a new record to another Pawl partition, at the offset of a lost mark.
+`RecordFilter` kept the marks' checksums by position, so at the next start the new mark verified the lost one. A mark is now identified by its position and its checksum.
+The model had the same mistake: it kept the applied records by position, so a new one replaced the lost mark. With a list, the old behavior fails at `ROLLED_BACK` 596.
+
+The marks that a restore into another partition count turns into filters were of the same kind. The source sent their records, and Pawl dropped them as duplicates, unverified if the filter's own record was compacted.
+They are now verified like any mark. Without that, `ROLLED_BACK_AND_COMPACTED` fails at seed 15.

@@ -13,15 +13,15 @@ import dev.pawl.connectors.source.RecordFilter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -53,12 +53,15 @@ final class ModelMember {
 
   /** A stream of Pawl. */
   static final class Stream {
-    record Applied(int id, int checksum) {}
+    record Applied(long position, int id, int checksum) {}
 
     final boolean isNamesake;
 
     /** The messages that the marks cover. */
-    final NavigableMap<Long, Applied> appliedByPosition = new TreeMap<>();
+    final List<Applied> applied = new ArrayList<>();
+
+    /** Those below this count were restored from a cluster with another partition count. */
+    int restoredCount;
 
     final List<Integer> appliedIds = new ArrayList<>();
     int id;
@@ -76,13 +79,19 @@ final class ModelMember {
 
     private SourceMark getMark(int partition) {
       long historyEpoch = partition == 0 ? historyId : 0;
-      return appliedByPosition.descendingMap().entrySet().stream()
-          .filter(entry -> entry.getValue().id() % PAWL_PARTITION_COUNT == partition)
-          .findFirst()
-          .map(
-              it ->
-                  new SourceMark(0, it.getKey(), it.getValue().checksum(), historyEpoch, List.of()))
-          .orElse(new SourceMark(0, Sources.NO_SEQUENCE, 0, historyEpoch, List.of()));
+      List<SourceFilter> filters =
+          findLast(applied.subList(0, restoredCount), partition).stream()
+              .map(it -> new SourceFilter(1, 1, it.position(), it.checksum()))
+              .toList();
+      return findLast(applied.subList(restoredCount, applied.size()), partition)
+          .map(it -> new SourceMark(0, it.position(), it.checksum(), historyEpoch, filters))
+          .orElse(new SourceMark(0, Sources.NO_SEQUENCE, 0, historyEpoch, filters));
+    }
+
+    private static Optional<Applied> findLast(List<Applied> messages, int partition) {
+      return messages.reversed().stream()
+          .filter(it -> it.id() % PAWL_PARTITION_COUNT == partition)
+          .findFirst();
     }
   }
 
@@ -161,14 +170,16 @@ final class ModelMember {
     for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
       PendingRecord pending = queue.getFirst();
       int partition = ModelLog.getId(pending.record) % PAWL_PARTITION_COUNT;
-      switch (filter.decide(pending, marks.get(partition).sequence())) {
+      switch (filter.decide(
+          pending, RecordFilter.findCoveringMarks(marks.get(partition), 0, pending.position))) {
         case RecordFilter.Skip() -> {}
         case RecordFilter.Reject _ -> writeDeadLetter.accept(ModelLog.getId(pending.record));
         case RecordFilter.Send() -> {
           if (!progress.getDeliveryBound().tryDeliver(pending.position)) {
             return;
           }
-          if (pending.position > stream.getMark(partition).sequence()) {
+          if (RecordFilter.findCoveringMarks(stream.getMark(partition), 0, pending.position)
+              .isEmpty()) {
             apply(pending.record, filter.computeChecksum(pending));
           }
         }
@@ -220,7 +231,7 @@ final class ModelMember {
 
   private void apply(ConsumerRecord<byte[], byte[]> record, int checksum) {
     int id = ModelLog.getId(record);
-    stream.appliedByPosition.put(LogPosition.of(record), new Stream.Applied(id, checksum));
+    stream.applied.add(new Stream.Applied(LogPosition.of(record), id, checksum));
     stream.appliedIds.add(id);
   }
 

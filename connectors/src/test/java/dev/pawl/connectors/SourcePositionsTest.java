@@ -43,7 +43,9 @@ class SourcePositionsTest {
     KEY_COMPACTION,
     PAWL_LOSS,
     /** The checkpoint becomes one of release 0.2.0, which has no samples. */
-    UPGRADE
+    UPGRADE,
+    /** Pawl is restored into another partition count, so its marks become filters. */
+    REPARTITION
   }
 
   enum Mix {
@@ -61,7 +63,12 @@ class SourcePositionsTest {
     REUSED_AND_COMPACTED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.KEY_COMPACTION)),
     REUSED_AND_EXPIRED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.RETENTION)),
     ROLLED_BACK_AND_COMPACTED(
-        EnumSet.of(Fault.CRASH, Fault.SNAPSHOT, Fault.SNAPSHOT_RESTORE, Fault.KEY_COMPACTION)),
+        EnumSet.of(
+            Fault.CRASH,
+            Fault.SNAPSHOT,
+            Fault.SNAPSHOT_RESTORE,
+            Fault.KEY_COMPACTION,
+            Fault.REPARTITION)),
     /** The group's offset is rolled back with the log, and a supervisor restarts the source. */
     ROLLED_BACK(EnumSet.of(Fault.CRASH, Fault.SNAPSHOT, Fault.SNAPSHOT_RESTORE)),
     RESTORED(EnumSet.of(Fault.CRASH, Fault.COMPACTION, Fault.RETENTION, Fault.PAWL_LOSS));
@@ -191,6 +198,10 @@ class SourcePositionsTest {
           log.findSupersededOffsets(random.nextBoolean() ? offset : log.endOffset)
               .forEach(it -> expectedIds.remove(ModelLog.getId(log.recordsByOffset.remove(it))));
         }
+        case REPARTITION -> {
+          crash();
+          stream.restoredCount = stream.applied.size();
+        }
         case UPGRADE -> {
           crash();
           Checkpoint checkpoint = Checkpoint.parse(group.offset);
@@ -201,9 +212,9 @@ class SourcePositionsTest {
           }
         }
         case PAWL_LOSS -> {
-          var lost = stream.appliedByPosition.tailMap(log.open().fetchPosition(offset));
-          lost.values().forEach(it -> stream.appliedIds.removeIf(id -> id == it.id()));
-          lost.clear();
+          long position = log.open().fetchPosition(offset);
+          stream.applied.removeIf(it -> it.position() >= position);
+          stream.appliedIds.retainAll(stream.applied.stream().map(Stream.Applied::id).toList());
           stream.historyId++;
         }
       }
@@ -214,10 +225,8 @@ class SourcePositionsTest {
 
     void crash() {
       member = null;
-      stream
-          .appliedByPosition
-          .tailMap(LogPosition.of(group.offset))
-          .values()
+      stream.applied.stream()
+          .filter(applied -> applied.position() >= LogPosition.of(group.offset))
           .forEach(applied -> uncommittedIds.add(applied.id()));
       if (random.nextBoolean()) {
         group.checksums.unflushedByKey.clear();

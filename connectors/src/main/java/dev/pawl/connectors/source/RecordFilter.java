@@ -1,6 +1,6 @@
 package dev.pawl.connectors.source;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Comparator.comparingLong;
 
 import dev.pawl.connectors.kafka.LogPosition;
 import dev.pawl.connectors.kafka.PartitionLog;
@@ -13,14 +13,16 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.SourceFilter;
+import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * skipped are read again, and become dead letters.
  */
 public final class RecordFilter {
-  sealed interface Decision {}
+  public sealed interface Decision {}
 
   public record Send() implements Decision {}
 
@@ -46,11 +48,16 @@ public final class RecordFilter {
   private final PartitionProgress progress;
   private final @Nullable SourceStart start;
 
-  /** Those of the marks that no record has passed yet. */
-  private final NavigableMap<Long, Integer> checksumsByPosition = new TreeMap<>();
+  /** The highest of the marks, until a record has passed it. */
+  private long highestMarkPosition;
 
-  /** The first record that each unverified mark has skipped. */
-  private final NavigableMap<Long, Long> firstSkippedByMark = new TreeMap<>();
+  /**
+   * The first record that each unverified mark has skipped. After a reuse of offsets, marks of
+   * different records can have the same position.
+   */
+  private final NavigableMap<MarkedMessage, Long> firstSkippedByMark =
+      new TreeMap<>(
+          comparingLong(MarkedMessage::sequence).thenComparingInt(MarkedMessage::checksum));
 
   public RecordFilter(
       Route route,
@@ -60,9 +67,30 @@ public final class RecordFilter {
     this.route = route;
     this.progress = progress;
     this.start = start;
-    for (MarkedMessage mark : marks.stream().flatMap(it -> it.listMessages().stream()).toList()) {
-      checksumsByPosition.put(mark.sequence(), mark.checksum());
+    highestMarkPosition = findHighestPosition(marks);
+  }
+
+  /** Returns {@link Sources#NO_SEQUENCE} if {@code marks} cover no record. */
+  static long findHighestPosition(List<SourceMark> marks) {
+    return marks.stream()
+        .flatMap(mark -> mark.listMessages().stream())
+        .mapToLong(MarkedMessage::sequence)
+        .reduce(Sources.NO_SEQUENCE, Math::max);
+  }
+
+  /** Returns those of a partition's {@code mark} and its filters that make a record a duplicate. */
+  public static List<MarkedMessage> findCoveringMarks(
+      SourceMark mark, long keyHash, long position) {
+    List<MarkedMessage> result = new ArrayList<>();
+    if (position <= mark.sequence()) {
+      result.add(new MarkedMessage(mark.sequence(), mark.checksum()));
     }
+    for (SourceFilter filter : mark.filters()) {
+      if (filter.coversMessage(keyHash, position)) {
+        result.add(new MarkedMessage(filter.sequence(), filter.checksum()));
+      }
+    }
+    return result;
   }
 
   /** Returns the first record that an unverified mark has skipped, or {@link LogPosition#NONE}. */
@@ -74,38 +102,21 @@ public final class RecordFilter {
 
   /** Returns whether no mark can skip a later record, and each that has skipped one is verified. */
   public boolean hasPassedMarks() {
-    return checksumsByPosition.isEmpty();
+    return highestMarkPosition == Sources.NO_SEQUENCE;
   }
 
-  /** Returns the checksum to send, which must equal that of a restored mark of release 0.2.0. */
   public int computeChecksum(PendingRecord pending) {
-    Integer marked =
-        checksumsByPosition.isEmpty() ? null : checksumsByPosition.get(pending.position);
-    return marked != null && !progress.getMarkChecksums().hasContent(marked)
-        ? marked
-        : computeMarkChecksum(pending.record);
+    return progress
+        .getMarkChecksums()
+        .toMarkChecksum(RecordChecksums.computeChecksum(pending.record));
   }
 
-  /** {@code markPosition} is the mark of the record's Pawl partition. */
-  public Decision decide(PendingRecord pending, long markPosition) {
+  /** {@code coveringMarks} are from {@link #findCoveringMarks}. */
+  public Decision decide(PendingRecord pending, List<MarkedMessage> coveringMarks) {
     verifyMarksBefore(pending.position);
     long settledEnd = progress.getSettledEnd();
-    if (pending.position <= markPosition) {
-      if (!progress.isCoveredByMark(pending.position, markPosition)) {
-        return rejectAfterTruncation(markPosition);
-      } else if (pending.position >= progress.getVerifiedEnd()) {
-        if (pending.position < markPosition && progress.isUnverifiableMark(markPosition)) {
-          return new Reject(
-              "OUTCOME_UNKNOWN: Pawl has applied this record unless Kafka has reused its offset, and compaction has removed the record at offset %d, which would show that"
-                  .formatted(LogPosition.getOffset(markPosition)));
-        }
-        firstSkippedByMark.putIfAbsent(markPosition, pending.position);
-        if (pending.position == markPosition) {
-          verifyMark(
-              markPosition, () -> OptionalLong.of(RecordChecksums.computeChecksum(pending.record)));
-        }
-      }
-      return new Skip();
+    if (!coveringMarks.isEmpty()) {
+      return decideDuplicate(pending, coveringMarks);
     } else if (start == null || pending.position >= start.sequence()) {
       return new Send();
     } else if (start.isAfterRemoval()
@@ -119,6 +130,26 @@ public final class RecordFilter {
             .formatted(route));
   }
 
+  private Decision decideDuplicate(PendingRecord pending, List<MarkedMessage> coveringMarks) {
+    for (MarkedMessage mark : coveringMarks) {
+      long markPosition = mark.sequence();
+      if (!progress.isCoveredByMark(pending.position, markPosition)) {
+        return rejectAfterTruncation(markPosition);
+      } else if (pending.position < progress.getVerifiedEnd()) {
+        continue;
+      } else if (pending.position < markPosition && progress.isUnverifiableMark(markPosition)) {
+        return new Reject(
+            "OUTCOME_UNKNOWN: Pawl has applied this record unless Kafka has reused its offset, and compaction has removed the record at offset %d, which would show that"
+                .formatted(LogPosition.getOffset(markPosition)));
+      }
+      firstSkippedByMark.putIfAbsent(mark, pending.position);
+      if (pending.position == markPosition) {
+        verifyMark(mark, () -> OptionalLong.of(RecordChecksums.computeChecksum(pending.record)));
+      }
+    }
+    return new Skip();
+  }
+
   /**
    * Call it once the stream has got all its records before {@code position}. After a failure, a new
    * filter must get the records from {@link #getUnverifiedPosition} on.
@@ -128,39 +159,37 @@ public final class RecordFilter {
       return;
     }
     // These marks' records have not come by, so they are gone or their offsets have other records.
+    var passed = firstSkippedByMark.headMap(new MarkedMessage(position, Integer.MIN_VALUE));
     PartitionLog log = progress.getLog();
-    for (long markPosition : List.copyOf(firstSkippedByMark.headMap(position).keySet())) {
-      if (log.fetchEpochEnd(LogPosition.getEpoch(markPosition)) <= markPosition) {
+    for (MarkedMessage mark : List.copyOf(passed.keySet())) {
+      if (log.fetchEpochEnd(LogPosition.getEpoch(mark.sequence())) <= mark.sequence()) {
         throw new RestartRequiredException("Kafka has truncated the partition");
       }
-      verifyMark(markPosition, () -> log.fetchChecksum(markPosition));
+      verifyMark(mark, () -> log.fetchChecksum(mark.sequence()));
     }
-    if (!firstSkippedByMark.headMap(position).isEmpty()) {
+    if (!passed.isEmpty()) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "compaction has removed the record of a mark, so the records from offset %d on are read again"
               .formatted(LogPosition.getOffset(getUnverifiedPosition())));
     }
-    checksumsByPosition.headMap(position).clear();
+    if (position > highestMarkPosition) {
+      highestMarkPosition = Sources.NO_SEQUENCE;
+    }
   }
 
-  private void verifyMark(long markPosition, Supplier<OptionalLong> recordChecksum) {
+  private void verifyMark(MarkedMessage mark, Supplier<OptionalLong> recordChecksum) {
     MarkChecksums checksums = progress.getMarkChecksums();
-    int marked = requireNonNull(checksumsByPosition.get(markPosition));
-    if (checksums.hasContent(marked)) {
+    if (checksums.hasContent(mark.checksum())) {
       OptionalLong actual = recordChecksum.get();
       if (actual.isEmpty()) {
-        progress.addUnverifiableMark(markPosition);
+        progress.addUnverifiableMark(mark.sequence());
         return;
-      } else if (checksums.toMarkChecksum(actual.getAsLong()) != marked) {
-        throw progress.createReusedOffsetsError(markPosition + 1);
+      } else if (checksums.toMarkChecksum(actual.getAsLong()) != mark.checksum()) {
+        throw progress.createReusedOffsetsError(mark.sequence() + 1);
       }
     }
-    firstSkippedByMark.remove(markPosition);
-  }
-
-  private int computeMarkChecksum(ConsumerRecord<byte[], byte[]> record) {
-    return progress.getMarkChecksums().toMarkChecksum(RecordChecksums.computeChecksum(record));
+    firstSkippedByMark.remove(mark);
   }
 
   private static Reject rejectAfterTruncation(long lostPosition) {

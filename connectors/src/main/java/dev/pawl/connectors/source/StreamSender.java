@@ -14,14 +14,15 @@ import dev.pawl.protocol.CatalogRequest.RouteTarget;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
-import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -334,8 +335,7 @@ final class StreamSender {
   }
 
   private State startSending(int streamId, NamedSource source, @Nullable SourceStart start) {
-    long highestMarkPosition =
-        source.getMarks().stream().mapToLong(SourceMark::sequence).max().orElseThrow();
+    long highestMarkPosition = RecordFilter.findHighestPosition(source.getMarks());
     highestAppliedPosition.accumulateAndGet(highestMarkPosition, Math::max);
     return new Sending(
         streamId,
@@ -357,7 +357,7 @@ final class StreamSender {
         pending != null && queue.getSentBytes() < maxSentBytes;
         pending = queue.peekUnsent()) {
       // NamedSource would expect a replay to include the mark's own record, which may be gone.
-      switch (sending.filter().decide(pending, findMarkPosition(sending, pending))) {
+      switch (sending.filter().decide(pending, findCoveringMarks(sending, pending))) {
         case RecordFilter.Skip() -> queue.removeUnsent();
         case RecordFilter.Reject(String reason) -> rejectUnsent(pending, reason);
         case RecordFilter.Send() -> {
@@ -375,13 +375,15 @@ final class StreamSender {
     return sending;
   }
 
-  private long findMarkPosition(Sending sending, PendingRecord pending) {
+  private List<MarkedMessage> findCoveringMarks(Sending sending, PendingRecord pending) {
     if (pending.position > sending.highestMarkPosition()) {
-      return Sources.NO_SEQUENCE;
+      return List.of();
     }
     Partitioner partitioner = context.client().getRouting().partitioner();
-    int partition = partitioner.getPartition(sending.streamId(), pending.key);
-    return sending.source().getMarks().get(partition - 1).sequence();
+    long keyHash =
+        partitioner.computeKeyHash(sending.streamId(), pending.key, 0, pending.key.length);
+    SourceMark mark = sending.source().getMarks().get(partitioner.getPartition(keyHash) - 1);
+    return RecordFilter.findCoveringMarks(mark, keyHash, pending.position);
   }
 
   private void rejectUnsent(PendingRecord pending, String reason) {
