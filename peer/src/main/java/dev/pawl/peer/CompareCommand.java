@@ -1,21 +1,15 @@
 package dev.pawl.peer;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.pawl.bench.run.BenchmarkResult;
 import dev.pawl.bench.run.ResultFormat;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.server.DurationConverter;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -73,15 +67,7 @@ final class CompareCommand implements Callable<Integer> {
   boolean printsHelp;
 
   public static void main(String[] arguments) {
-    System.exit(
-        new CommandLine(new CompareCommand())
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExecutionExceptionHandler(
-                (failure, commandLine, _) -> {
-                  commandLine.getErr().println("error: " + failure.getMessage());
-                  return ExitCode.SOFTWARE;
-                })
-            .execute(arguments));
+    System.exit(Comparisons.execute(new CompareCommand(), arguments));
   }
 
   @Override
@@ -98,8 +84,7 @@ final class CompareCommand implements Callable<Integer> {
     for (int round = 1; round <= roundCount; round++) {
       long seed = ThreadLocalRandom.current().nextLong(1L << 48);
       for (SystemKind system : systems) {
-        // The previous run's dirty pages must not be written during this one.
-        runProgram("sync");
+        Comparisons.syncDisks();
         System.err.printf("round %d, seed %d: %s%n", round, seed, system.getLabel());
         RunResult result =
             system.isPawl() ? runPawl(system, threadCount, seed) : runKafkaStreams(system, seed);
@@ -127,33 +112,15 @@ final class CompareCommand implements Callable<Integer> {
 
   private RunResult runPawl(SystemKind system, int threadCount, long seed)
       throws IOException, InterruptedException {
-    String json =
-        runProgram(
-            requireNonNull(System.getProperty("pawl.launcher"), "property pawl.launcher"),
-            "bench",
+    return Comparisons.runPawl(
+        List.of(
             "--workload=zipf",
-            "--nodes=3",
-            "--json",
             "--generator-threads=" + threadCount,
             "--all-partitions=" + (system == SystemKind.PAWL_ALL_PARTITIONS),
             "--seed=" + seed,
             "--keys=" + keyCount,
             "--rate=" + pawlRate,
             "--warm-up=" + warmUp.toSeconds() + "s",
-            "--duration=" + duration.toSeconds() + "s");
-    return RunResult.ofPawl(ResultFormat.JSON.readValue(json, BenchmarkResult.class));
-  }
-
-  /** Returns the standard output of {@code command}, which must exit with 0. */
-  private static String runProgram(String... command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (process.waitFor() != 0) {
-      throw new IOException(
-          "'%s' exited with code %d%n%s"
-              .formatted(String.join(" ", command), process.exitValue(), output));
-    }
-    return output;
+            "--duration=" + duration.toSeconds() + "s"));
   }
 }

@@ -3,7 +3,6 @@ package dev.pawl.peer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,15 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** Collects the runs of each system, and formats their medians, worst runs and ratios. */
 final class ComparisonTable {
   private final Map<SystemKind, List<RunResult>> runsBySystem = new EnumMap<>(SystemKind.class);
-
-  private record Summary(double median, double min, double max) {
-    static Summary of(List<RunResult> runs, ToDoubleFunction<RunResult> figure) {
-      double[] values = runs.stream().mapToDouble(figure).toArray();
-      Arrays.sort(values);
-      double median = (values[(values.length - 1) / 2] + values[values.length / 2]) / 2;
-      return new Summary(median, values[0], values[values.length - 1]);
-    }
-  }
 
   /**
    * The result as JSON. A ratio divides medians, and is null unless both of its systems ran.

@@ -6,8 +6,8 @@ import dev.pawl.bench.run.ResultFormat;
 /**
  * The figures of one verified run of either system.
  *
- * @param outputP99Millis from the intended send time; for a system with no latency limit, at half
- *     its maximum rate
+ * @param outputP99Millis from the intended send time; for Kafka Streams with no latency limit, at
+ *     half its maximum rate; for workerd, that of a request
  * @param missesLimits whether it has latency limits, and missed them
  * @param details the figures that only this system has, as text
  */

@@ -1,4 +1,4 @@
-/** Runs the {@code zipf} workload on Kafka Streams, and compares the result with Pawl's. */
+/** Runs workloads on Kafka Streams and on workerd, and compares the results with Pawl's. */
 @NullMarked
 package dev.pawl.peer;
 
