@@ -108,7 +108,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [J29](third-script-engine.md) | fixed | `GuestRandomnessTest.firstValueOfACallbackDoesNotRevealItsSecond` |
 | [J30](suspected-replication-bugs.md) | not reproduced | None |
 | [kafka4/02](bug-kafka4-02.md) (backlog-distance) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` |
-| [kafka-uncounted-range](kafka-second-review.md) | open | `SourcePositionsTest.secondReadPassesTheTransactionMarkersThatRelease020HasRead` (fails) |
+| [kafka-uncounted-range](kafka-batch-headers.md) | fixed in 0.3.0 | `SourcePositionsTest`, `SourceRecoveryTest.restoreIsNoErrorForTransactionsThatRelease020HasRead` |
 | [kafka-unsampled-reuse](kafka-compacted-positions.md) | fixed in 0.3.0, but for a remainder that is proven undetectable | `SourcePositionsTest`, `RestoredBrokerTest.lossIsToldFromCompactionAlthoughEverySampleIsCompacted` |
 | [kafka6/01](bug-kafka6-01.md) | fixed | `SourcePositionsTest`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` |
 | [kafka9/03](bug-kafka9-03.md) | fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `ConnectorCommandsTest.everyStreamIsANamesakeOnceANameIsEvicted` |

@@ -30,9 +30,9 @@ paths:
           application/json: { schema: { type: array, maxItems: 10000, items: { type: string, description: "TENANT/STREAM" } } }
       responses:
         "200":
-          description: The id of each stream, or 0 if there is none
+          description: The id of each stream, or 0 if there is none. first_ids also has 0 for a stream that is restored, or whose name was used before
           content:
-            application/json: { schema: { type: object, required: [ids], properties: { ids: { type: array, items: { type: integer } } } } }
+            application/json: { schema: { type: object, required: [ids, first_ids], properties: { ids: { type: array, items: { type: integer } }, first_ids: { type: array, items: { type: integer } } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/messages:
     parameters:
