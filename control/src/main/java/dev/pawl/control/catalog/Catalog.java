@@ -85,6 +85,7 @@ public final class Catalog implements Definitions {
   private Partitioner partitioner = cluster.partitioner();
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
   private RecentChanges recentChanges = RecentChanges.EMPTY;
+  private ChangeLog changeLog = new ChangeLog();
 
   private Catalog() {}
 
@@ -114,6 +115,7 @@ public final class Catalog implements Definitions {
     partitioner = base.partitioner;
     enforcement = base.enforcement;
     recentChanges = base.recentChanges;
+    changeLog = base.changeLog;
   }
 
   /** Returns the catalog that results from {@code mutations}. */
@@ -345,6 +347,23 @@ public final class Catalog implements Definitions {
   }
 
   @Override
+  public @Nullable Changes findChangesSince(@Nullable Definitions earlier) {
+    return earlier instanceof Catalog other ? changeLog.findChangesSince(other.changeLog) : null;
+  }
+
+  /** Returns the streams that may differ from those of {@code earlier}, but for removed ones. */
+  public Collection<StreamRow> getStreamsChangedSince(@Nullable Catalog earlier) {
+    Changes changes = findChangesSince(earlier);
+    return changes == null
+        ? getStreams()
+        : changes.streamIds().stream().flatMap(id -> Stream.ofNullable(findStreamRow(id))).toList();
+  }
+
+  public boolean hasStreams() {
+    return !streams.isEmpty();
+  }
+
+  @Override
   public boolean isEnabled(ClusterFeature feature) {
     return getCluster().clusterVersion() >= feature.getVersion();
   }
@@ -438,6 +457,7 @@ public final class Catalog implements Definitions {
   }
 
   private void applyInPlace(Mutation mutation) {
+    changeLog = changeLog.append(mutation);
     switch (mutation.row()) {
       case ClusterRow row -> cluster = row;
       case CountersRow row -> counters = row;

@@ -14,15 +14,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the modules that the {@link VersionCollector} works on. Tenants take turns, and so do
- * each one's modules. It runs on the control loop, so its cost must stay linear in the catalog's
- * size.
+ * each one's modules. It runs on the control loop, so it visits only the streams that have changed
+ * or have old versions.
  */
 final class CollectionSchedule {
   /** The collection of the versions of {@code module} before {@code firstKept}. */
@@ -43,6 +47,10 @@ final class CollectionSchedule {
   private final List<Job> runningJobs = new ArrayList<>();
   private Map<Integer, ModuleProgress> progressByModuleId = new HashMap<>();
   private long jobCount;
+  private @Nullable Catalog scannedCatalog;
+
+  /** Has every stream with old versions, and those that have changed since the last visit. */
+  private final Set<Integer> candidateStreamIds = new TreeSet<>();
 
   CollectionSchedule(ToLongBiFunction<Catalog, TenantRow> computeModuleBytes) {
     this.computeModuleBytes = computeModuleBytes;
@@ -101,11 +109,9 @@ final class CollectionSchedule {
     progressByModuleId = new HashMap<>();
     Map<String, Boolean> isShortOfSpaceByTenant = new HashMap<>();
     List<Job> jobs = new ArrayList<>();
-    for (StreamRow row : catalog.getStreams()) {
-      StreamDefinition stream = row.definition();
+    for (StreamDefinition stream : listStreamsWithOldVersions(catalog)) {
       for (ModuleDefinition module : stream.modules()) {
-        if (module.versions().size() <= VersionRules.RECENT_VERSION_COUNT
-            || module.findRunningRollout() != null) {
+        if (!hasOldVersions(module) || module.findRunningRollout() != null) {
           continue;
         }
         ModuleProgress progress = previous.getOrDefault(module.id(), new ModuleProgress());
@@ -128,6 +134,28 @@ final class CollectionSchedule {
       }
     }
     return jobs;
+  }
+
+  private List<StreamDefinition> listStreamsWithOldVersions(Catalog catalog) {
+    for (StreamRow row : catalog.getStreamsChangedSince(scannedCatalog)) {
+      candidateStreamIds.add(row.definition().id());
+    }
+    scannedCatalog = catalog;
+    List<StreamDefinition> streams = new ArrayList<>();
+    for (Iterator<Integer> ids = candidateStreamIds.iterator(); ids.hasNext(); ) {
+      StreamDefinition stream = catalog.findStream(ids.next());
+      if (stream != null
+          && stream.modules().stream().anyMatch(CollectionSchedule::hasOldVersions)) {
+        streams.add(stream);
+      } else {
+        ids.remove();
+      }
+    }
+    return streams;
+  }
+
+  private static boolean hasOldVersions(ModuleDefinition module) {
+    return module.versions().size() > VersionRules.RECENT_VERSION_COUNT;
   }
 
   private static Stream<Version> streamRunnable(ModuleDefinition module) {

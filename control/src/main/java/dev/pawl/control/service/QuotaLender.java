@@ -51,7 +51,7 @@ final class QuotaLender {
     isUrgent = false;
     if (!writer.isOpen()) {
       return;
-    } else if (writer.getCatalog().getStreams().isEmpty()) {
+    } else if (!writer.getCatalog().hasStreams()) {
       scheduleRound();
       return;
     }

@@ -2,6 +2,7 @@ package dev.pawl.control.service;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Transaction;
@@ -19,9 +20,11 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.time.Clock;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +63,7 @@ final class RolloutMonitor {
   /** The least recently polled is first. */
   private final SequencedMap<Integer, MonitoredRollout> rolloutsByModuleId = new LinkedHashMap<>();
 
-  private long scannedRevision = -1;
+  private @Nullable Catalog scannedCatalog;
   private boolean isPolling;
 
   RolloutMonitor(
@@ -107,12 +110,11 @@ final class RolloutMonitor {
   }
 
   private void scanCatalog() {
-    if (scannedRevision == writer.getCatalog().getRevision()) {
-      return;
-    }
-    scannedRevision = writer.getCatalog().getRevision();
+    Collection<StreamRow> changedStreams =
+        writer.getCatalog().getStreamsChangedSince(scannedCatalog);
+    scannedCatalog = writer.getCatalog();
     rolloutsByModuleId.values().removeIf(rollout -> !isRunning(rollout));
-    for (StreamRow stream : writer.getCatalog().getStreams()) {
+    for (StreamRow stream : changedStreams) {
       for (ModuleDefinition module : stream.definition().modules()) {
         Rollout rollout = module.findRunningRollout();
         if (rollout != null) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
 /**
@@ -18,20 +19,27 @@ public final class TenantExecutor {
    * The unfinished tasks of one tenant. An empty one stays while it is ahead of the others' time.
    */
   private static final class TaskQueue {
+    final int tenantId;
     final Queue<Runnable> tasks = new ArrayDeque<>();
     long usedNanos;
 
     /** Orders queues that have used the same time. */
     long sequence;
+
+    TaskQueue(int tenantId) {
+      this.tenantId = tenantId;
+    }
   }
+
+  private static final Comparator<TaskQueue> QUEUE_ORDER =
+      Comparator.<TaskQueue>comparingLong(queue -> queue.usedNanos)
+          .thenComparingLong(queue -> queue.sequence);
 
   private final Executor executor;
   private final Clock clock;
   private final Map<Integer, TaskQueue> queuesByTenantId = new HashMap<>();
-  private final Queue<TaskQueue> readyQueues =
-      new PriorityQueue<>(
-          Comparator.<TaskQueue>comparingLong(queue -> queue.usedNanos)
-              .thenComparingLong(queue -> queue.sequence));
+  private final Queue<TaskQueue> readyQueues = new PriorityQueue<>(QUEUE_ORDER);
+  private final TreeSet<TaskQueue> idleQueues = new TreeSet<>(QUEUE_ORDER);
 
   /** The used time of the last queue that was served, at which a new queue starts. */
   private long virtualNanos;
@@ -44,9 +52,10 @@ public final class TenantExecutor {
   }
 
   public synchronized void execute(int tenantId, Runnable task) {
-    TaskQueue queue = queuesByTenantId.computeIfAbsent(tenantId, _ -> new TaskQueue());
+    TaskQueue queue = queuesByTenantId.computeIfAbsent(tenantId, TaskQueue::new);
     queue.tasks.add(task);
     if (queue.tasks.size() == 1) {
+      idleQueues.remove(queue);
       queue.usedNanos = Math.max(queue.usedNanos, virtualNanos);
       scheduleQueue(queue);
     }
@@ -79,10 +88,13 @@ public final class TenantExecutor {
     queue.usedNanos += durationNanos;
     if (!queue.tasks.isEmpty()) {
       scheduleQueue(queue);
-    } else if (queuesByTenantId.values().stream().allMatch(it -> it.tasks.isEmpty())) {
-      queuesByTenantId.clear();
     } else {
-      queuesByTenantId.values().removeIf(it -> it.tasks.isEmpty() && it.usedNanos <= virtualNanos);
+      idleQueues.add(queue);
+    }
+    // With no task left, no tenant is ahead of another.
+    boolean isIdle = idleQueues.size() == queuesByTenantId.size();
+    while (!idleQueues.isEmpty() && (isIdle || idleQueues.first().usedNanos <= virtualNanos)) {
+      queuesByTenantId.remove(idleQueues.removeFirst().tenantId);
     }
   }
 }

@@ -49,16 +49,31 @@ public final class StreamDirectory {
   }
 
   public void setDefinitions(Definitions definitions) {
+    Definitions previous = this.definitions;
     this.definitions = definitions;
-    if (definitions.getRevision() != revision) {
-      revision = definitions.getRevision();
-      recordRestore(definitions.getFinishedStreamId(), definitions.getRestoreEpoch());
-      streamsById.clear();
-      streamsByName.clear();
+    if (definitions.getRevision() == revision) {
+      return;
+    }
+    revision = definitions.getRevision();
+    recordRestore(definitions.getFinishedStreamId(), definitions.getRestoreEpoch());
+    streamsByName.clear();
+    metrics.getRollouts().dropOutdated(definitions);
+    Definitions.Changes changes = definitions.findChangesSince(previous);
+    if (changes == null || changes.hasRemoval()) {
       forwardGraph.dropRemovedStreams(definitions);
-      metrics.getRollouts().dropOutdated(definitions);
-      // A throttled tenant runs nothing that would look its quotas up.
+    }
+    // A throttled tenant runs nothing that would look its quotas up.
+    if (changes == null) {
+      streamsById.clear();
       tenantsById.values().forEach(this::updateQuotas);
+    } else {
+      changes.streamIds().forEach(streamsById::remove);
+      for (int tenantId : changes.tenantIds()) {
+        Tenant tenant = tenantsById.get(tenantId);
+        if (tenant != null) {
+          updateQuotas(tenant);
+        }
+      }
     }
   }
 

@@ -13,6 +13,8 @@ import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.PartitionRequest.CheckedStream;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.node.Definitions.Changes;
 import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the catalog: confirms its revisions, and drops what it no longer defines or needs. */
 public final class CatalogReconciler {
@@ -27,10 +30,10 @@ public final class CatalogReconciler {
 
   private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
 
-  /** Without a new revision, a sweep starts at every this many checks. */
+  /** A sweep of all streams starts at every this many checks. The others visit changed ones. */
   private static final int CHECKS_PER_SWEEP = 30;
 
-  /** Any tenant's deploy starts a sweep, so a sweep of thousands of streams takes many turns. */
+  /** A sweep of thousands of streams takes many turns. */
   private static final int STREAMS_PER_TURN = 32;
 
   private final Replica replica;
@@ -43,6 +46,7 @@ public final class CatalogReconciler {
   private final Consumer<StreamState> streamSweepListener;
   private final List<AwaitedRevision> awaitedRevisions = new ArrayList<>();
   private final IntArrayList unsweptStreamIds = new IntArrayList();
+  private @Nullable Definitions sweptDefinitions;
   private long sweptRevision = -1;
   private long nextCheckNanos;
   private int checksUntilSweep;
@@ -104,9 +108,7 @@ public final class CatalogReconciler {
     }
     if (unsweptStreamIds.isEmpty()) {
       nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-      if (--checksUntilSweep <= 0 || sweptRevision != directory.getRevision()) {
-        startSweep();
-      }
+      startSweep();
     }
     for (int count = 0; count < STREAMS_PER_TURN && !unsweptStreamIds.isEmpty(); count++) {
       StreamState held =
@@ -119,10 +121,25 @@ public final class CatalogReconciler {
   }
 
   private void startSweep() {
-    checksUntilSweep = CHECKS_PER_SWEEP;
+    boolean isFullSweepDue = --checksUntilSweep <= 0;
+    if (!isFullSweepDue && sweptRevision == directory.getRevision()) {
+      return;
+    }
+    Changes changes =
+        isFullSweepDue ? null : directory.getDefinitions().findChangesSince(sweptDefinitions);
+    sweptDefinitions = directory.getDefinitions();
     sweptRevision = directory.getRevision();
-    state.getStreams().list().forEach(held -> unsweptStreamIds.addInt(held.getId()));
-    sweepListener.run();
+    if (changes == null) {
+      checksUntilSweep = CHECKS_PER_SWEEP;
+      state.getStreams().list().forEach(held -> unsweptStreamIds.addInt(held.getId()));
+    } else {
+      changes.streamIds().stream()
+          .filter(id -> state.getStreams().find(id) != null)
+          .forEach(unsweptStreamIds::addInt);
+    }
+    if (changes == null || changes.hasRemoval()) {
+      sweepListener.run();
+    }
   }
 
   private boolean isDefined(int streamId) {

@@ -9,12 +9,24 @@ import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable view of the committed catalog: what partitions need of it. Thread-safe. */
 public interface Definitions {
+  /** The streams and tenants that were added, changed or removed, by ascending id. */
+  record Changes(Set<Integer> streamIds, Set<Integer> tenantIds, boolean hasRemoval) {}
+
   /** Returns a number that rises when another answer here changes, or a token is revoked. */
   long getRevision();
+
+  /**
+   * Returns what has changed since {@code earlier}, or null if anything may have. Its cost follows
+   * the number of changes.
+   */
+  default @Nullable Changes findChangesSince(@Nullable Definitions earlier) {
+    return null;
+  }
 
   boolean isEnabled(ClusterFeature feature);
 
