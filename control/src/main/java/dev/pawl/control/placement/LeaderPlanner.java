@@ -63,6 +63,7 @@ public final class LeaderPlanner {
         ReplicaPlanner.planReplicas(
             nodes, Collections.nCopies(partitionCount, List.of()), loopCount);
     LeaderPlanner planner = new LeaderPlanner(replicas, _ -> 1, loopCount);
+    planner.chooseCheapestLeaders();
     planner.balanceLeaders();
     return planner.spreadSuccessors();
   }
@@ -97,6 +98,24 @@ public final class LeaderPlanner {
     return List.copyOf(layout);
   }
 
+  /**
+   * Comes close to a balance in linear time, where each step of a chain scans a node's partitions.
+   */
+  private void chooseCheapestLeaders() {
+    for (int partition = 1; partition <= layout.size(); partition++) {
+      for (int nodeId : layout.get(partition - 1)) {
+        List<Integer> order = layout.get(partition - 1);
+        if (changeOrder(partition, putFirst(nodeId, order)) <= 0) {
+          changeOrder(partition, order);
+        }
+      }
+    }
+  }
+
+  private static List<Integer> putFirst(int nodeId, List<Integer> order) {
+    return Stream.concat(Stream.of(nodeId), order.stream()).distinct().toList();
+  }
+
   /** Returns the mean of two ratios: busiest to average node, and busiest to average loop. */
   public double getImbalance() {
     DoubleSummaryStatistics nodeLoads = new DoubleSummaryStatistics();
@@ -122,12 +141,7 @@ public final class LeaderPlanner {
       List<Integer> order = layout.get(partition - 1);
       double load = loadOfPartition.applyAsDouble(partition);
       for (int followerId : order.subList(1, order.size())) {
-        double gain =
-            chainGain
-                + load
-                    * changeOrder(
-                        partition,
-                        Stream.concat(Stream.of(followerId), order.stream()).distinct().toList());
+        double gain = chainGain + load * changeOrder(partition, putFirst(followerId, order));
         double margin = TOLERANCE * load * load;
         if (gain > margin
             || (gain > -margin

@@ -37,6 +37,8 @@ public final class ExtractFiles {
   private static final String PARTIAL_NAME = "extract.partial";
 
   /**
+   * The extracts of one segment.
+   *
    * @param id the WAL position at which its entries end
    * @param writeMillis that of the segment
    */
