@@ -94,6 +94,7 @@ class ArchitectureTest {
         "client.internal",
         "server",
         "backup",
+        "connectors",
         "verify",
         "cli"
       })
