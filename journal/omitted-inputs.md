@@ -15,11 +15,18 @@ A stored entry without its inputs was final. A replaced disk gets such entries f
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| When to search | Always. Under a leader of 0.2.0 the deferred follower would copy a file for each batch, and never be complete | From cluster version 4; at once for entries that replace lost data |
+| When to search | Always. Under a leader of 0.2.0 the deferred follower would copy a file for each batch, and never be complete | At each start without a stored completion, and for entries that replace lost data. For the others, from cluster version 4 |
 | Where to store the progress | An index in the WAL's checkpoint. 0.2.0 reads whatever is appended there as groups that have lost commits | The existing flag. A restart repeats the reading, but not the copying |
-| Readiness | Failing during any search. All nodes reach version 4 together, and would leave a load balancer together | Only for entries that replace lost data. That is kept in memory, so a restart during such a search is ready some seconds early |
+| Readiness | Failing during any search. All nodes reach version 4 together, and would leave a load balancer together | Only for entries that replace lost data. That is kept in memory, so after a restart only `cluster status` waits |
 | Order | Newest first across both kinds of gap, which needs no such flag. A replica that 0.2.0 had moved has an old gap, and would be unready for the whole search | Other gaps first |
 | Inputs that no member has | Waiting for ever | They are skipped once every member has answered |
+
+## A wrong first version
+
+It put off every search until cluster version 4, except for entries that replaced lost data, which only memory knew. I took a restart during that search for a matter of seconds.
+An independent tester restarted such a node below version 4, while the only holder of the inputs was down. The status then passed, and replacing the holder's disk lost 1,667 inputs.
+No file that 0.2.0 reads has room for the fact, so every start now searches what the log had. The price is that `cluster status --wait` waits for each node's search during the upgrade.
+The search at version 4 then covers only the entries since that start. `restartBelowClusterVersion4DoesNotEndTheWaitForInputs` and the tester's script failed before.
 
 ## Cost
 

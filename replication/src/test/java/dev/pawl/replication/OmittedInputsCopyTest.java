@@ -133,6 +133,26 @@ class OmittedInputsCopyTest {
   }
 
   @Test
+  void restartBelowClusterVersion4DoesNotEndTheWaitForInputs() {
+    TestCluster cluster = createCluster();
+    cluster.runFor(2_000);
+    cluster.commitCommands(30);
+    cluster.runFor(300);
+    long index = cluster.waitForLeader().getStatus(GROUP).commitIndex();
+    TestNode deferred = findDeferredNode(cluster, index);
+    cluster.network.hold(it -> it.envelope().message() instanceof Message.HistoryResponse);
+
+    deferred.restart();
+    deferred.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(20_000);
+
+    assertThat(isCopying(deferred)).isTrue();
+    cluster.network.heal();
+    waitForCopies(cluster);
+    checkInputs(deferred, index);
+  }
+
+  @Test
   void inputsThatNoMemberHasAreSkipped() {
     TestCluster cluster = createCluster();
     cluster.commitCommands(500);

@@ -218,7 +218,7 @@ public final class HistoryCopy {
                   .log
                   .getOmittedInputs()
                   .advanceSearch(index, search.getSearchIndex(!isComplete()));
-              gap = search.getGap();
+              gap = getInputSearchIndex() > 0 ? search.getGap() : null;
               isInputGap = true;
               if (gap == null) {
                 findGap();
