@@ -47,6 +47,9 @@ Its bound is what the tenant's outboxes may hold, plus 1 MiB. Past that, message
 
 `engine/02` and `engine/10` hold unchanged.
 
+In the simulator, `OverdraftProbe` forwards one message under faults and one after them. Seeds 1 to 300 pass. Of seeds 1 to 24, three fail `PROGRESS` with no hold or with no overdraft (3, 4 and 8),
+and seed 4 fails `FORWARDED_MESSAGES_HOLD_TIMERS` if held timers commit. That invariant is checked only after the faults, since a notice is not repeated to a node that is cut off.
+
 ## Cost
 
 Any delay of about a second postpones the alerts of all later stages by 11 s, in every partition. So does a replica that hears no leader, for as long as that lasts. A pipeline whose instances emit as they expire, and whose clients keep exceeding its quota,

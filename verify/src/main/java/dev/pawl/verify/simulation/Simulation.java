@@ -34,6 +34,7 @@ import dev.pawl.verify.simulation.modes.PipelineRun;
 import dev.pawl.verify.simulation.modes.RolloutRun;
 import dev.pawl.verify.simulation.probes.AvailabilityProbe;
 import dev.pawl.verify.simulation.probes.MergeProbe;
+import dev.pawl.verify.simulation.probes.OverdraftProbe;
 import dev.pawl.verify.simulation.probes.RefusalProbe;
 import dev.pawl.verify.simulation.probes.SourceRenewalProbe;
 import dev.pawl.verify.simulation.probes.StaleMarkerProbe;
@@ -208,6 +209,13 @@ public final class Simulation {
       refusalProbe = new RefusalProbe(workload, this::waitUntil);
       refusalProbe.start();
     }
+    OverdraftProbe overdraftProbe = null;
+    if (!scenario.hasTenantChurn()
+        && scenario.partitionCount() > 1
+        && environment.drawBoolean(0.25)) {
+      overdraftProbe = new OverdraftProbe(workload, this::waitUntil);
+      overdraftProbe.start();
+    }
     startClients(workload);
     Administrator administrator = new Administrator(workload);
     administrator.start();
@@ -228,6 +236,9 @@ public final class Simulation {
     }
     if (refusalProbe != null) {
       refusalProbe.finish();
+    }
+    if (overdraftProbe != null) {
+      overdraftProbe.finish();
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();

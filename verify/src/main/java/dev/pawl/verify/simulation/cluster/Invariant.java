@@ -49,6 +49,8 @@ public enum Invariant {
   TIMERS_FIRE_ONCE,
   /** After a refusal, the stream's timers wait for 10 s, under whichever leaders. */
   REFUSALS_HOLD_TIMERS,
+  /** No timer of a stream fires while a forwarded message waits for it at a quota. */
+  FORWARDED_MESSAGES_HOLD_TIMERS,
   /**
    * Recorded time never decreases in a partition, ignores a jump of one node's clock, and returns
    * to the wall clock after a jump of all.

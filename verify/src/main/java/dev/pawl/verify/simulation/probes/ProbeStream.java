@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The only stream of a probe's own tenant. */
+/** A stream of a probe's own tenant. */
 final class ProbeStream {
   private final Client client;
   private final Waiter waiter;
@@ -35,13 +35,22 @@ final class ProbeStream {
   }
 
   ProbeStream(Client client, Waiter waiter, String name, byte[] wasm) {
+    this(client, waiter, createTenant(client, waiter, name), name, wasm);
+  }
+
+  /** Adds a stream and a module with this {@code name} to an existing tenant. */
+  ProbeStream(Client client, Waiter waiter, String tenant, String name, byte[] wasm) {
     this.client = client;
     this.waiter = waiter;
-    client.callAndWait(Routing.CATALOG_GROUP, new CreateTenant(name), waiter);
     client.callAndWait(
-        Routing.CATALOG_GROUP, new DeployModule(name, name, name, wasm, false), waiter);
-    id = client.callAndWait(Routing.CATALOG_GROUP, new DescribeStream(name, name), waiter).id();
+        Routing.CATALOG_GROUP, new DeployModule(tenant, name, name, wasm, false), waiter);
+    id = client.callAndWait(Routing.CATALOG_GROUP, new DescribeStream(tenant, name), waiter).id();
     partitioner = client.callAndWait(Frames.NO_GROUP, new GetRouting(), waiter).partitioner();
+  }
+
+  private static String createTenant(Client client, Waiter waiter, String name) {
+    client.callAndWait(Routing.CATALOG_GROUP, new CreateTenant(name), waiter);
+    return name;
   }
 
   int getId() {
