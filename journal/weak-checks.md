@@ -35,3 +35,12 @@ Seeds 1 to 600 pass with the last rule, and one of them needs the excuse. With a
 `PacedStartsTest` is new: 100 starts must take at least 1.88 s, and took 0.56 s when the endpoint omitted `StartPacer`.
 
 A first attempt gave only one node of the soak ten loops, to save the second run. That node never joined, since `loop-count` must be the same on every node.
+
+The same review read four checks that the last fixes changed, and left them as they are.
+
+| Check | As strict as before? |
+|---|---|
+| `SourcePositionsTest` allows dead letters beside compaction | No, because the behavior changed: a crash and a compaction now give dead letters of applied records. Three mixes limit them to records that were uncommitted at a crash. The two that also reuse offsets have no limit |
+| Both `TestCluster`s run until an override takes effect | Yes for safety. They take the delay from the nodes, so `ProvenRestartTest` is what fixes its length |
+| `ProvenRestartTest` freezes the markers' clock in two tests | Yes. They keep their assertions, and a new test has the running clock |
+| `moveAfterTheUpgradeDoesNotWaitForTwoDeadSources` | No. Its deaths follow the upgrade; during it, the copy still waits for both sources, which loses nothing |
