@@ -2,14 +2,14 @@ package dev.pawl.sandbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.sandbox.api.GuestHost;
+import dev.pawl.sandbox.api.RestartableHost;
 import dev.pawl.sandbox.api.Trap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** An in-memory host that records a guest's effects. */
-public final class RecordingHost implements GuestHost {
+public final class RecordingHost implements RestartableHost {
   static final long NOW_MILLIS = 1_700_000_000_000L;
   static final long RANDOM_VALUE = -2;
 
@@ -18,6 +18,34 @@ public final class RecordingHost implements GuestHost {
   byte[] state = new byte[0];
   byte[] input = "payload".getBytes(UTF_8);
   private final byte[] key = "bus-14".getBytes(UTF_8);
+
+  private byte[] initialState = state;
+  private int initialOutputCount;
+  private int initialEventCount;
+
+  /** Sets what {@link #restartCallback} returns to. */
+  public void startCallback() {
+    initialState = state.clone();
+    initialOutputCount = outputs.size();
+    initialEventCount = events.size();
+  }
+
+  @Override
+  public boolean isReplay() {
+    return false;
+  }
+
+  @Override
+  public void restartCallback() {
+    state = initialState.clone();
+    outputs.subList(initialOutputCount, outputs.size()).clear();
+    events.subList(initialEventCount, events.size()).clear();
+  }
+
+  @Override
+  public long hashEffects() {
+    return Arrays.deepHashCode(new Object[] {state, outputs.toArray(), events});
+  }
 
   @Override
   public int getInputSize() {

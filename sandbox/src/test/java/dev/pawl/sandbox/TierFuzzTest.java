@@ -49,6 +49,11 @@ class TierFuzzTest {
         }
       }
     }
+    if (executor instanceof NativeTestExecutor compiled) {
+      assertThat(compiled.getReturnCount()).isGreaterThan(SEED_COUNT * (CASES_PER_SEED / 2L));
+      // Deep recursions and addresses that wrap are correct, but slow.
+      assertThat(compiled.getNeedlessFallbackCount()).isLessThan(compiled.getReturnCount() / 100);
+    }
     assertThat((double) trapCount / SEED_COUNT / CASES_PER_SEED)
         .as("the share of cases that trap")
         .isBetween(0.05, 0.5);

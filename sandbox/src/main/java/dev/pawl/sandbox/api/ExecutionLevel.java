@@ -21,13 +21,22 @@ public enum ExecutionLevel {
   SECOND_SCRIPT_ENGINE,
 
   /**
-   * Scripts run on {@code quickjs-3.wasm}, random values are cryptographic, and the warm-up ends
-   * before a message that draws one.
+   * Scripts run on {@code quickjs-3.wasm}, random values are cryptographic, the warm-up ends before
+   * a message that draws one, and {@link #chargesFirstTouchByStart} holds.
    */
   THIRD_SCRIPT_ENGINE;
 
   /** The level of a new module version, once every node supports it. */
   public static final ExecutionLevel CURRENT = THIRD_SCRIPT_ENGINE;
+
+  /**
+   * Returns whether a load or store pays only for the block of memory in which it starts. At
+   * earlier levels it also pays for the next one, but only if it is the first to touch its own, so
+   * that fuel depends on the order of accesses.
+   */
+  public boolean chargesFirstTouchByStart() {
+    return isAtLeast(THIRD_SCRIPT_ENGINE);
+  }
 
   public boolean isAtLeast(ExecutionLevel other) {
     return compareTo(other) >= 0;

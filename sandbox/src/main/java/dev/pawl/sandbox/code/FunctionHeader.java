@@ -31,7 +31,7 @@ public final class FunctionHeader {
     return entry + 1 + getConstantCount(code[entry]);
   }
 
-  static long getConstant(long[] code, int entry, int register) {
+  public static long getConstant(long[] code, int entry, int register) {
     return code[getFirstPc(code, entry) - Instruction.FIRST_LOCAL + register];
   }
 

@@ -33,12 +33,23 @@ public enum HostFunction implements ImportedFunction {
   ASSEMBLYSCRIPT_NOW("env.Date.now", List.of(), List.of(F64)),
   ASSEMBLYSCRIPT_LOG("env.console.log", List.of(I32), List.of());
 
+  private static final HostFunction[] VALUES = values();
+
   private final String importName;
   private final FunctionType type;
 
   HostFunction(String importName, List<ValueType> parameters, List<ValueType> results) {
     this.importName = importName;
     this.type = new FunctionType(parameters, results);
+  }
+
+  public static HostFunction get(int ordinal) {
+    return VALUES[ordinal];
+  }
+
+  /** Returns whether the word after its call has the registers of arguments 4 to 6. */
+  public boolean hasOperandWord() {
+    return this == SEND;
   }
 
   @Override

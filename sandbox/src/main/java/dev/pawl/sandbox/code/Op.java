@@ -191,6 +191,14 @@ public final class Op {
     return op <= NO_BIT;
   }
 
+  /** Returns whether the instruction has the form {@code a = ?(b)}. */
+  public static boolean isUnary(int op) {
+    return op == MOVE
+        || (op >= EXTEND_8 && op <= ZERO_EXTEND_32)
+        || (op >= F32_SQRT && op <= F32_FROM_F64)
+        || (op >= F64_SQRT && op <= I64_FROM_F64_SATURATED);
+  }
+
   /** Returns whether the instruction has a jump distance. */
   public static boolean isJump(int op) {
     return (op >= JUMP_EQ && op <= JUMP_NO_BIT) || op == JUMP || op == MOVE_JUMP;
@@ -201,11 +209,11 @@ public final class Op {
     return op <= STORE_64;
   }
 
-  static boolean isStore(int op) {
+  public static boolean isStore(int op) {
     return op >= STORE_8 && op <= STORE_64;
   }
 
-  static boolean isUpdate(int op) {
+  public static boolean isUpdate(int op) {
     return op >= UPDATE_32_ADD && op <= UPDATE_64_XOR;
   }
 

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Superinstructions {
   public static final int NONE = -1;
 
-  record Parts(int producer, int consumer) {}
+  public record Parts(int producer, int consumer) {}
 
-  /** Only translation needs the inverse of {@link #selectOp}. */
+  /** Only the native compiler needs the inverse of {@link #selectOp}. */
   private static final class Inverse {
     static final Map<Integer, Parts> PARTS_BY_OP = new HashMap<>();
 
@@ -36,7 +36,7 @@ public final class Superinstructions {
   private Superinstructions() {}
 
   /** Returns the two opcodes that {@code op} replaces, or null. */
-  static @Nullable Parts findParts(int op) {
+  public static @Nullable Parts findParts(int op) {
     return Inverse.PARTS_BY_OP.get(op);
   }
 

@@ -242,7 +242,7 @@ public final class FunctionCompiler {
     int ordinal = function.ordinal();
     if (calleeType.results().isEmpty()) {
       code.emit(encode(Op.CALL_HOST, a, b, c, ordinal));
-      if (function == HostFunction.SEND) {
+      if (function.hasOperandWord()) {
         code.appendOperandWord(encode(0, arguments[3], arguments[4], arguments[5], 0));
       }
     } else {

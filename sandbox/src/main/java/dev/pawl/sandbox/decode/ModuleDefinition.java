@@ -26,7 +26,7 @@ public final class ModuleDefinition {
   /** {@code address} is {@link #ABSENT} for a passive segment. */
   public record DataSegment(long address, byte[] bytes) {}
 
-  final List<FunctionType> types = new ArrayList<>();
+  public final List<FunctionType> types = new ArrayList<>();
 
   /** For each type, the index of the first equal type. */
   final List<Integer> typeIds = new ArrayList<>();

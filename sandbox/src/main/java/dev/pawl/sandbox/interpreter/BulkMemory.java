@@ -7,15 +7,15 @@ import dev.pawl.sandbox.machine.Machine;
 import java.util.Arrays;
 
 /** Executes the instructions that resize memory or work on ranges, on the executor's thread. */
-final class BulkMemory {
+public final class BulkMemory {
   /** New pages are initialised and charged for when touched; this is for the address space. */
   private static final int WORDS_PER_GROWN_PAGE = 16;
 
-  private static final int BASE_WORDS = 4;
+  public static final int BASE_WORDS = 4;
 
   private BulkMemory() {}
 
-  static void execute(Machine machine, CompiledModule module, long word) {
+  public static void execute(Machine machine, CompiledModule module, long word) {
     int a = Instruction.getA(word);
     int first = (int) machine.getRegister(Instruction.getB(word));
     int second = (int) machine.getRegister(Instruction.getC(word));

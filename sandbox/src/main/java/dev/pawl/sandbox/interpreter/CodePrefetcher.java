@@ -69,13 +69,8 @@ public final class CodePrefetcher {
     return sampledProfile != null && remainingSampleWords > 0;
   }
 
-  /** Runs the dispatch loop with no fuel, so that it stops at the next taken jump. */
-  void runSampledBlock(Machine machine) {
-    int startPc = machine.pc;
-    long hiddenWords = machine.horizon - startPc;
-    machine.horizon -= hiddenWords;
-    DispatchLoop.run(machine);
-    machine.horizon += hiddenWords;
+  /** Adds the words from {@code startPc} to the instruction that the machine has just run. */
+  void addBlockToSample(Machine machine, int startPc) {
     addToSample(startPc, machine.pc);
     if (Instruction.getOp(machine.code[machine.pc - 1]) == Op.CALL) {
       int functionIndex = (int) machine.code[machine.pc];

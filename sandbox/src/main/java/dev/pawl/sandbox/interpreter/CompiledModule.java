@@ -6,6 +6,8 @@ import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.StateVersions;
+import dev.pawl.sandbox.code.FunctionType;
+import dev.pawl.sandbox.code.ModuleTypes;
 import dev.pawl.sandbox.decode.FunctionNames;
 import dev.pawl.sandbox.machine.LinearMemory;
 import dev.pawl.sandbox.machine.MemoryImage;
@@ -36,6 +38,7 @@ public record CompiledModule(
     int initialPages,
     int maxPages,
     int[] functionTypeIds,
+    ModuleTypes types,
     int[][] tables,
     byte[][] dataSegments,
     byte[] config,
@@ -84,6 +87,7 @@ public record CompiledModule(
     }
     return (long) Long.BYTES * (code.length + globals.length)
         + (long) Integer.BYTES * functionTypeIds.length
+        + types.getLoadedBytes()
         + image.getLoadedBytes()
         + FIXED_BYTES
         + Arrays.stream(tables)
@@ -101,14 +105,18 @@ public record CompiledModule(
     return (int) code[functionIndex];
   }
 
+  public FunctionType getFunctionType(int functionIndex) {
+    return types.functions().get(functionTypeIds[functionIndex]);
+  }
+
   /** Returns the index of the function that contains {@code pc}. */
-  int findFunction(int pc) {
+  public int findFunction(int pc) {
     int index = Arrays.binarySearch(code, 0, functionTypeIds.length, pc);
     return index >= 0 ? index : Math.max(-index - 2, 0);
   }
 
   /** Returns the index after the function's last word. */
-  int getFunctionEnd(int functionIndex) {
+  public int getFunctionEnd(int functionIndex) {
     return functionIndex + 1 < functionTypeIds.length
         ? getFunctionEntry(functionIndex + 1)
         : code.length;
@@ -119,13 +127,13 @@ public record CompiledModule(
    *
    * @param target the word after the instruction
    */
-  int findIndirectCallee(long target, int elementIndex) {
+  public int findIndirectCallee(long target, int elementIndex) {
     int[] table = tables[(int) (target >>> 32)];
     int function = elementIndex >= 0 && elementIndex < table.length ? table[elementIndex] : ABSENT;
     return function != ABSENT && functionTypeIds[function] == (int) target ? function : ABSENT;
   }
 
-  int getEntry(Callback callback) {
+  public int getEntry(Callback callback) {
     return switch (callback) {
       case MESSAGE -> messageEntry;
       case TIMER -> timerEntry;
@@ -146,6 +154,7 @@ public record CompiledModule(
         initialPages,
         maxPages,
         functionTypeIds,
+        types,
         tables,
         dataSegments,
         scriptConfig,
@@ -168,6 +177,7 @@ public record CompiledModule(
         memory.getPageCount(),
         maxPages,
         functionTypeIds,
+        types,
         tables,
         dataSegments,
         config,
@@ -190,6 +200,7 @@ public record CompiledModule(
         initialPages,
         maxPages,
         functionTypeIds,
+        types,
         tables,
         dataSegments,
         config,

@@ -12,8 +12,8 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, charges for and forwards a guest's host calls, on the executor's thread. */
-final class HostCalls {
-  private static final HostFunction[] FUNCTIONS = HostFunction.values();
+public final class HostCalls {
+
   private static final int MAX_MESSAGE_BYTES = 1024;
 
   /** The cost of any call, low enough to rewrite the whole state with calls of one byte. */
@@ -25,8 +25,9 @@ final class HostCalls {
   private HostCalls() {}
 
   /** Executes a {@link Op#CALL_HOST} word. {@code host} is null during initialization. */
-  static void execute(Machine machine, CompiledModule module, long word, @Nullable GuestHost host) {
-    HostFunction function = FUNCTIONS[Instruction.getD(word)];
+  public static void execute(
+      Machine machine, CompiledModule module, long word, @Nullable GuestHost host) {
+    HostFunction function = HostFunction.get(Instruction.getD(word));
     int result = Instruction.getA(word);
     int first = (int) machine.getRegister(Instruction.getB(word));
     long wideSecond = machine.getRegister(Instruction.getC(word));

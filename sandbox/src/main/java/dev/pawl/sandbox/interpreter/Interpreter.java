@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs callbacks on one thread: drives {@link DispatchLoop} and executes what it leaves. */
 public final class Interpreter implements GuestExecutor {
   private static final int ARGUMENTS_PER_WORD = 4;
-  private static final int RARE_NUMERIC_WORDS = 2;
 
   private record Suspension(CompiledModule module, @Nullable GuestHost host) {}
 
@@ -35,6 +34,7 @@ public final class Interpreter implements GuestExecutor {
   private final WasiCalls wasi;
   private final CodePrefetcher prefetcher = new CodePrefetcher();
 
+  private @Nullable ProfileRecorder recorder;
   private long fuelLimit;
   private long fuelUsed;
   private @Nullable Trap trap;
@@ -97,6 +97,16 @@ public final class Interpreter implements GuestExecutor {
     return machine.memory.getBytes().length;
   }
 
+  /** Sets what receives the words that later slices run, which makes them a few times slower. */
+  public void setRecorder(@Nullable ProfileRecorder recorder) {
+    this.recorder = recorder;
+  }
+
+  /** Another tier may use the machine between callbacks. */
+  public Machine getMachine() {
+    return machine;
+  }
+
   /** Returns {@code module} with the current memory and globals as its initial state. */
   public CompiledModule captureInitialState(CompiledModule module) {
     return module.withInitialState(
@@ -140,16 +150,12 @@ public final class Interpreter implements GuestExecutor {
     this.fuelLimit = fuelLimit;
     machine.pc = entry;
     machine.horizon = entry;
-    machine.reservedWords = getLimitWords();
+    machine.reservedWords = Machine.getLimitWords(fuelLimit);
     machine.frame = machine.getStackAddress();
     machine.callDepth = 0;
     wasi.reset();
     trap = null;
     suspension = null;
-  }
-
-  private long getLimitWords() {
-    return Math.min(fuelLimit / Machine.FUEL_PER_WORD, Machine.MAX_WORDS);
   }
 
   private boolean runSlice(CompiledModule module, @Nullable GuestHost host, long sliceFuel) {
@@ -172,7 +178,8 @@ public final class Interpreter implements GuestExecutor {
       fuelUsed = fuelLimit;
       trap = new Trap("out of fuel: the limit is " + fuelLimit + " for one callback");
     } else {
-      fuelUsed = (getLimitWords() - machine.getRemainingWords()) * Machine.FUEL_PER_WORD;
+      fuelUsed =
+          (Machine.getLimitWords(fuelLimit) - machine.getRemainingWords()) * Machine.FUEL_PER_WORD;
     }
     if (hasEnded) {
       wasi.flushLines(host);
@@ -196,8 +203,8 @@ public final class Interpreter implements GuestExecutor {
   /** Returns true when the callback returns, or false at the end of the slice. */
   private boolean execute(CompiledModule module, @Nullable GuestHost host) {
     do {
-      if (prefetcher.isSampling()) {
-        prefetcher.runSampledBlock(machine);
+      if (recorder != null || prefetcher.isSampling()) {
+        runObservedBlock();
       } else {
         DispatchLoop.run(machine);
       }
@@ -226,6 +233,21 @@ public final class Interpreter implements GuestExecutor {
     return false;
   }
 
+  /** Runs the dispatch loop with no fuel, so that it stops at the next taken jump. */
+  private void runObservedBlock() {
+    int startPc = machine.pc;
+    long hiddenWords = machine.horizon - startPc;
+    machine.horizon -= hiddenWords;
+    DispatchLoop.run(machine);
+    machine.horizon += hiddenWords;
+    if (recorder != null) {
+      recorder.addRun(startPc, machine.pc);
+    }
+    if (prefetcher.isSampling()) {
+      prefetcher.addBlockToSample(machine, startPc);
+    }
+  }
+
   /** Executes any word that {@link DispatchLoop} leaves, except a guest's call or return. */
   private void executeWord(CompiledModule module, long word, @Nullable GuestHost host) {
     switch (Instruction.getOp(word)) {
@@ -233,24 +255,25 @@ public final class Interpreter implements GuestExecutor {
       case Op.CALL_WASI -> wasi.execute(word, host);
       case Op.MEMORY_SIZE, Op.MEMORY_GROW, Op.MEMORY_COPY, Op.MEMORY_FILL, Op.MEMORY_INIT ->
           BulkMemory.execute(machine, module, word);
-      default -> executeRare(word);
+      default -> executeRare(module, word);
     }
   }
 
-  private void executeRare(long word) {
+  private void executeRare(CompiledModule module, long word) {
     int op = Instruction.getOp(word);
     long b = machine.getRegister(getB(word));
     long c = machine.getRegister(getC(word));
     int accessBytes = Op.getAccessBytes(op);
     if (accessBytes > 0) {
       long index = Op.isIndexed(op) ? machine.getRegister(getD(word)) : 0;
-      machine.mapMemory(
-          Integer.toUnsignedLong((int) (b + index)) + Instruction.getImmediate(word), accessBytes);
+      long address = Integer.toUnsignedLong((int) (b + index)) + Instruction.getImmediate(word);
+      machine.memory.checkBounds(address, accessBytes);
+      machine.mapMemory(address, module.level().chargesFirstTouchByStart() ? 1 : accessBytes);
       machine.pc--; // Retry the access.
     } else if (Op.isJump(op)) { // It was taken at the end of a slice.
       machine.jump(machine.pc + Instruction.getDistance(word));
     } else if (op == Op.RARE_NUMERIC) {
-      machine.charge(RARE_NUMERIC_WORDS);
+      machine.charge(RareNumerics.EXTRA_WORDS);
       machine.setRegister(getA(word), RareNumerics.evaluate(getD(word), b, c));
     } else if (op == Op.I32_FROM_F64 || op == Op.I64_FROM_F64) {
       throw RareNumerics.createTruncationTrap(Double.longBitsToDouble(b));

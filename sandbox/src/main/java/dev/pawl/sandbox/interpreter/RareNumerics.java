@@ -6,14 +6,17 @@ import static java.lang.Float.floatToIntBits;
 import dev.pawl.sandbox.api.Trap;
 
 /** The numeric instructions that are too rare or too large for {@link DispatchLoop}. */
-final class RareNumerics {
+public final class RareNumerics {
+  /** The fuel of each, besides its own word. */
+  public static final int EXTRA_WORDS = 2;
+
   private RareNumerics() {}
 
   /**
    * Applies the instruction with {@link dev.pawl.sandbox.decode.NumericCompiler}'s {@code opcode}
    * to register values.
    */
-  static long evaluate(int opcode, long b, long c) {
+  public static long evaluate(int opcode, long b, long c) {
     float floatB = Float.intBitsToFloat((int) b);
     float floatC = Float.intBitsToFloat((int) c);
     double doubleB = Double.longBitsToDouble(b);
@@ -49,6 +52,15 @@ final class RareNumerics {
       case 0xCA -> saturateToU64(floatB);
       case 0xCC -> saturateToU64(doubleB);
       default -> throw new IllegalArgumentException("no rare numeric opcode " + opcode);
+    };
+  }
+
+  /** Returns whether the result of {@code opcode} has 64 bits. */
+  public static boolean isResultWide(int opcode) {
+    return switch (opcode) {
+      case 0x79, 0x7A, 0x7B, 0x8A, 0x9B, 0x9C, 0x9D, 0x9E, 0xA6, 0xAF, 0xB1, 0xBA, 0xCA, 0xCC ->
+          true;
+      default -> false;
     };
   }
 

@@ -4,6 +4,7 @@ import static dev.pawl.sandbox.decode.ModuleDefinition.ABSENT;
 
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.code.ModuleTypes;
 import dev.pawl.sandbox.decode.FunctionCompiler;
 import dev.pawl.sandbox.decode.FunctionNames;
 import dev.pawl.sandbox.decode.ModuleDefinition;
@@ -42,21 +43,22 @@ public final class ModuleCompiler {
     // Each callback pays to restore the segments' lengths, and Go has tens of thousands.
     boolean canNameSegments = isFirstLevel || module.declaredDataCount != ABSENT;
     byte[][] segments = selectInitSources(canNameSegments ? module.dataSegments : List.of());
-    LongStream mutableGlobals =
-        module.globals.stream()
-            .filter(global -> global.slot() != ABSENT)
-            .mapToLong(Global::initialValue);
+    List<Global> mutableGlobals =
+        module.globals.stream().filter(global -> global.slot() != ABSENT).toList();
     LongStream segmentLengths = Arrays.stream(segments).mapToLong(segment -> segment.length);
     return new CompiledModule(
         code,
         findEntry(module, code, "on_message"),
         findEntry(module, code, "on_timer"),
         findEntry(module, code, "on_upgrade"),
-        LongStream.concat(mutableGlobals, segmentLengths).toArray(),
+        LongStream.concat(mutableGlobals.stream().mapToLong(Global::initialValue), segmentLengths)
+            .toArray(),
         createImage(module.dataSegments, pageCount),
         pageCount,
         Math.min(module.maxPages, pageLimit),
         module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
+        new ModuleTypes(
+            List.copyOf(module.types), mutableGlobals.stream().map(Global::type).toList()),
         module.tables.stream().map(Table::entries).toArray(int[][]::new),
         segments,
         config,

@@ -2,6 +2,7 @@ package dev.pawl.sandbox.machine;
 
 import dev.pawl.sandbox.api.Trap;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's linear memory, shared by all modules and initialised on demand like virtual memory.
@@ -17,11 +18,22 @@ import java.util.Arrays;
 public final class LinearMemory {
   public static final int PAGE_BYTES = 1 << 16;
   public static final int BLOCK_SHIFT = 9;
-  static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
+  public static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
-  private static final int OVERHANG_BYTES = Long.BYTES;
+  public static final int OVERHANG_BYTES = Long.BYTES;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES + OVERHANG_BYTES];
 
+  /**
+   * Holds the contents instead of the array, which then only mirrors the ranges that are mapped.
+   */
+  public interface Backing {
+    /**
+     * Copies a valid range to the same indexes of {@code mirror}, and returns as {@link #map} does.
+     */
+    int mirrorRange(int address, int length, byte[] mirror);
+  }
+
+  private @Nullable Backing backing;
   private byte[] bytes = new byte[0];
   private boolean[] isMapped = new boolean[0];
   private int[] mappedBlocks = new int[0];
@@ -53,6 +65,7 @@ public final class LinearMemory {
       isMapped[mappedBlocks[i]] = false;
     }
     mappedCount = 0;
+    backing = null;
     if (image != newImage) {
       image = newImage;
     }
@@ -71,15 +84,27 @@ public final class LinearMemory {
     sizeBytes = newSizeBytes;
   }
 
-  /** Makes a range accessible, and returns how many blocks had to be initialised. */
-  public int map(long address, long length) {
+  /** Applies until the next {@link #reset}. */
+  public void setBacking(Backing backing) {
+    this.backing = backing;
+  }
+
+  public void checkBounds(long address, long length) {
     if (address + length > sizeBytes) {
       throw new Trap(
           "out of bounds memory access: %d bytes at address %d, memory size %d"
               .formatted(length, address, sizeBytes));
     }
+  }
+
+  /** Makes a range accessible, and returns how many blocks had to be initialised. */
+  public int map(long address, long length) {
+    checkBounds(address, length);
     if (length == 0) {
       return 0;
+    }
+    if (backing != null) {
+      return backing.mirrorRange((int) address, (int) length, bytes);
     }
     int previousCount = mappedCount;
     int lastBlock = (int) (address + length - 1) >> BLOCK_SHIFT;

@@ -25,7 +25,7 @@ public final class Machine {
   public static final Unsafe UNSAFE = Unsafe.getUnsafe();
 
   /** Copying this many bytes takes about as long as one instruction. */
-  static final int BYTES_PER_WORD = 32;
+  public static final int BYTES_PER_WORD = 32;
 
   static final int MAX_CALL_DEPTH = 1024;
 
@@ -74,6 +74,10 @@ public final class Machine {
 
   long getFreeStackBytes() {
     return stack.address() + STACK_BYTES - frame;
+  }
+
+  public static long getLimitWords(long fuelLimit) {
+    return Math.min(fuelLimit / FUEL_PER_WORD, MAX_WORDS);
   }
 
   /** Returns the fuel of a call, apart from its first word and the callee's setup. */

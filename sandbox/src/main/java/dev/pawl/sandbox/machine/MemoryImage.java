@@ -87,7 +87,21 @@ public final class MemoryImage {
     return endAddress;
   }
 
-  IntStream streamRunAddresses() {
+  public @Nullable MemoryImage getBase() {
+    return base;
+  }
+
+  /**
+   * Returns whether a run has a byte from address {@code start} up to {@code end}. Excludes the
+   * base.
+   */
+  public boolean hasRunIn(int start, int end) {
+    int found = Arrays.binarySearch(addresses, end);
+    int run = (found >= 0 ? found : -found - 1) - 1;
+    return run >= 0 && addresses[run] + offsets[run + 1] - offsets[run] > start;
+  }
+
+  public IntStream streamRunAddresses() {
     return IntStream.concat(
         Arrays.stream(addresses), base == null ? IntStream.empty() : base.streamRunAddresses());
   }
@@ -96,7 +110,7 @@ public final class MemoryImage {
    * Copies the runs' bytes from address {@code start} up to {@code end} over zeros in {@code
    * target}.
    */
-  void copyRuns(int start, int end, byte[] target, int targetOffset) {
+  public void copyRuns(int start, int end, byte[] target, int targetOffset) {
     if (base != null) {
       base.copyRuns(start, end, target, targetOffset);
     }

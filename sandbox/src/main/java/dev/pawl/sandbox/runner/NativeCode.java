@@ -1,0 +1,78 @@
+package dev.pawl.sandbox.runner;
+
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.compiler.ContextLayout;
+import dev.pawl.sandbox.compiler.NativeCompiler;
+import dev.pawl.sandbox.graph.CompilerBudget;
+import dev.pawl.sandbox.graph.Selection;
+import dev.pawl.sandbox.interpreter.CompiledModule;
+import dev.pawl.sandbox.verifier.MachineCode;
+import java.util.Arrays;
+
+/** A module's machine code, which has passed the verifier and is executable. */
+public final class NativeCode extends Allocation {
+  final ContextLayout layout;
+  private final int[] functions;
+  private int[] functionOffsets = {};
+
+  // Fields rather than an array, which would be another cache miss.
+  private long messageEntry;
+  private long timerEntry;
+  private long upgradeEntry;
+
+  private NativeCode(NativeCompiler compiled) {
+    super(Region.CODE, compiled.getSizeBytes());
+    layout = compiled.getLayout();
+    functions = compiled.listFunctions();
+    hotStart = getAddress() + compiled.getHotStartOffset();
+    hotEnd = getAddress() + compiled.getHotEndOffset();
+  }
+
+  /**
+   * Compiles and installs the selected code.
+   *
+   * @throws CompilerBudget.ExceededException if the selected code is too large or too complex
+   * @throws VirtualMemory.UnavailableException if there is no room for it
+   */
+  public static NativeCode compile(
+      CompiledModule module, Selection selection, CompilerBudget budget) {
+    NativeCompiler compiled =
+        NativeCompiler.compile(module, selection, budget, Stubs.getAddresses());
+    NativeCode code = new NativeCode(compiled);
+    boolean isInstalled = false;
+    try {
+      MachineCode machineCode = compiled.link(code.getAddress());
+      Region.CODE.writeCode(code.getAddress(), machineCode.bytes());
+      code.functionOffsets = machineCode.functionOffsets();
+      isInstalled = true;
+    } finally {
+      if (!isInstalled) {
+        code.free();
+      }
+    }
+    code.messageEntry = code.findCallback(module, Callback.MESSAGE);
+    code.timerEntry = code.findCallback(module, Callback.TIMER);
+    code.upgradeEntry = code.findCallback(module, Callback.UPGRADE);
+    return code;
+  }
+
+  /** Returns the address of a function, or 0 if it is not compiled. */
+  public long findEntry(int function) {
+    int index = Arrays.binarySearch(functions, function);
+    return index < 0 ? 0 : getAddress() + functionOffsets[index];
+  }
+
+  public long findEntry(Callback callback) {
+    return switch (callback) {
+      case MESSAGE -> messageEntry;
+      case TIMER -> timerEntry;
+      case UPGRADE -> upgradeEntry;
+    };
+  }
+
+  private long findCallback(CompiledModule module, Callback callback) {
+    return module.hasCallback(callback)
+        ? findEntry(module.findFunction(module.getEntry(callback)))
+        : 0;
+  }
+}
