@@ -48,8 +48,8 @@ final class CompareWorkerdCommand implements Callable<Integer> {
       description = "Messages per second offered to Pawl, or a search (default: max).")
   private String pawlRate = "max";
 
-  @Option(names = "--keys", paramLabel = "N", description = "Keys (default: 60000).")
-  private int keyCount = 60_000;
+  @Option(names = "--keys", paramLabel = "N", description = "Keys (default: 30000).")
+  private int keyCount = 30_000;
 
   @Option(
       names = "--tenants",

@@ -30,10 +30,11 @@ export default {
       for (let index = 0; index < moduleCount; index++) {
         const name = `${key}\t${index}`;
         const stub = getStub(env[`rule_${stream}_${index}`], name);
-        const call = readsStates ? stub.readState() : stub.apply(key, payloads);
+        const call = readsStates ? stub.readState() : stub.apply(key, payloads.join("\n"));
         calls.push(
           call.then((texts) => {
-            for (const text of texts) answer += `${name}\t${text}\n`;
+            if (texts === "") return;
+            for (const text of texts.split("\n")) answer += `${name}\t${text}\n`;
           }),
         );
       }
