@@ -4,13 +4,18 @@ import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.tier.TierConfig;
+import dev.pawl.sandbox.tier.TierEvent;
+import dev.pawl.sandbox.tier.TieredRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,9 @@ public final class RuleBenchmark implements Callable<Integer> {
 
   @Option(names = "--level")
   private ExecutionLevel level = ExecutionLevel.CURRENT;
+
+  @Option(names = "--interpreted", description = "Without the native tier.")
+  private boolean isInterpreted;
 
   @Option(names = "--seed")
   private long seed = 1;
@@ -120,7 +128,13 @@ public final class RuleBenchmark implements Callable<Integer> {
   }
 
   private void measure(List<Rule> rules) throws InvalidModuleException {
-    var runtime = new WasmRuntime();
+    var tiered =
+        isInterpreted
+            ? null
+            : new TieredRuntime(
+                new WasmRuntime(),
+                new TierConfig(1L << 30, Set.of(), (_, task) -> task.run(), System::nanoTime));
+    GuestRuntime runtime = tiered == null ? new WasmRuntime() : tiered;
     GuestExecutor executor = runtime.createExecutor();
     var random = new SplittableRandom(seed);
     List<Vehicle> vehicles = new ArrayList<>();
@@ -128,6 +142,7 @@ public final class RuleBenchmark implements Callable<Integer> {
       Rule rule = rules.get(index % rules.size());
       byte[] binary = new RuleVariant(rule, random.nextLong()).createModule();
       GuestModule module = runtime.load(binary, level, new byte[0]);
+      runtime.activate(module, index, rule + "-" + index);
       for (int count = 0; count < INSTANCES_PER_MODULE; count++) {
         var vehicle = new Vehicle(rule, module, random.nextLong());
         vehicle.instance.runCallback(executor, vehicle.createReport());
@@ -150,6 +165,11 @@ public final class RuleBenchmark implements Callable<Integer> {
     System.out.println("per callback      median us   best us       fuel state bytes  outputs");
     rules.forEach(rule -> byRule.get(rules.indexOf(rule)).print(rule));
     all.print("all");
+    if (tiered != null) {
+      Arrays.stream(TierEvent.values())
+          .forEach(it -> System.out.print(it + "=" + tiered.getCount(it) + " "));
+      System.out.println("MiB=" + (tiered.getUsedBytes() >> 20));
+    }
   }
 
   private void export(List<Rule> rules, Path directory) throws IOException {

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.GuestExecutor;
-import dev.pawl.sandbox.api.GuestHost;
 import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.RestartableHost;
 import dev.pawl.sandbox.api.Trap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** One instance of a rule in the sandbox, with a host that only copies bytes. */
-final class RuleInstance implements GuestHost {
+final class RuleInstance implements RestartableHost {
   private static final long FUEL_LIMIT = 100_000_000;
 
   private final GuestModule module;
@@ -21,6 +21,7 @@ final class RuleInstance implements GuestHost {
   private byte[] input = new byte[0];
   private byte[] state = new byte[0];
   private int stateSize;
+  private byte[] initialState = state;
 
   RuleInstance(GuestModule module, String key) {
     this.key = key.getBytes(US_ASCII);
@@ -30,6 +31,7 @@ final class RuleInstance implements GuestHost {
   /** Runs {@code on_message}, throws its trap, and returns its fuel. */
   long runCallback(GuestExecutor executor, byte[] payload) {
     input = payload;
+    initialState = copyState();
     outputs.clear();
     Trap trap = executor.run(module, Callback.MESSAGE, 0, FUEL_LIMIT, this);
     if (trap != null) {
@@ -45,6 +47,23 @@ final class RuleInstance implements GuestHost {
 
   byte[] copyState() {
     return Arrays.copyOf(state, stateSize);
+  }
+
+  @Override
+  public boolean isReplay() {
+    return false;
+  }
+
+  @Override
+  public void restartCallback() {
+    state = initialState.clone();
+    stateSize = state.length;
+    outputs.clear();
+  }
+
+  @Override
+  public long hashEffects() {
+    return Arrays.deepHashCode(new Object[] {copyState(), outputs.toArray()});
   }
 
   @Override

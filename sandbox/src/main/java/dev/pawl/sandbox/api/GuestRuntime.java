@@ -19,6 +19,18 @@ public interface GuestRuntime {
     return load(wasm, ExecutionLevel.CURRENT, new byte[0]);
   }
 
+  /**
+   * Allows a module to run as machine code, if the runtime has that tier, until {@link
+   * #deactivate}.
+   *
+   * @param tenantId who is charged for the compiler's time and the code's memory
+   * @param name identifies the binary across restarts
+   */
+  default void activate(GuestModule module, int tenantId, String name) {}
+
+  /** Frees what {@link #activate} has allowed. The module still runs on the interpreter. */
+  default void deactivate(GuestModule module) {}
+
   /** Creates the stacks and linear memory on which one thread runs callbacks of any module. */
   GuestExecutor createExecutor();
 }

@@ -10,6 +10,7 @@ import dev.pawl.sandbox.x64.Alu;
 import dev.pawl.sandbox.x64.Assembler;
 import dev.pawl.sandbox.x64.Condition;
 import dev.pawl.sandbox.x64.Label;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class EdgeEmitter {
   private final Assembler assembler;
   private final Label[] labels;
   private final int[] pendingWordsByBlock;
+  private final int[] maxPendingWordsByBlock;
   private final BitSet testingBlocks = new BitSet();
   private int pendingWords;
 
@@ -60,6 +62,32 @@ final class EdgeEmitter {
         untestedWords[successor.index] = Math.max(untestedWords[successor.index], wordCount);
       }
     }
+    maxPendingWordsByBlock = computeMaxPendingWords(blocks);
+  }
+
+  /**
+   * A path with fewer words than a block starts with gets a negative charge, which a callee could
+   * spend. So a block with a call starts with at most the words of its shortest path from a test.
+   */
+  private int[] computeMaxPendingWords(List<Block> blocks) {
+    int[] limits = new int[blocks.size()];
+    Arrays.fill(limits, 1, limits.length, Integer.MAX_VALUE);
+    for (Block block : blocks) {
+      boolean isTesting =
+          testingBlocks.get(block.index)
+              || Arrays.stream(block.successors).anyMatch(it -> it.index <= block.index);
+      int wordCount =
+          isTesting ? 0 : (block.isLoopHeader ? 0 : limits[block.index]) + block.fuelWords;
+      for (Block successor : block.successors) {
+        limits[successor.index] = Math.min(limits[successor.index], wordCount);
+      }
+    }
+    for (Block block : blocks) {
+      if (block.nodes.stream().noneMatch(Node::isGuestCall)) {
+        limits[block.index] = Integer.MAX_VALUE;
+      }
+    }
+    return limits;
   }
 
   int getPendingWords() {
@@ -130,7 +158,8 @@ final class EdgeEmitter {
 
   private int decidePendingWords(Block block, int proposedWords) {
     if (pendingWordsByBlock[block.index] == UNDECIDED) {
-      pendingWordsByBlock[block.index] = proposedWords;
+      pendingWordsByBlock[block.index] =
+          Math.min(proposedWords, maxPendingWordsByBlock[block.index]);
     }
     return pendingWordsByBlock[block.index];
   }
