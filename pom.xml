@@ -152,6 +152,11 @@
         <version>4.38.0</version>
       </dependency>
       <dependency>
+        <groupId>io.github.icedland.iced</groupId>
+        <artifactId>iced-x86</artifactId>
+        <version>1.21.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.dylibso.chicory</groupId>
         <artifactId>wasm</artifactId>
         <version>1.7.5</version>

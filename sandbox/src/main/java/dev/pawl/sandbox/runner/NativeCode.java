@@ -6,8 +6,11 @@ import dev.pawl.sandbox.compiler.NativeCompiler;
 import dev.pawl.sandbox.graph.CompilerBudget;
 import dev.pawl.sandbox.graph.Selection;
 import dev.pawl.sandbox.interpreter.CompiledModule;
+import dev.pawl.sandbox.verifier.CodeVerifier;
 import dev.pawl.sandbox.verifier.MachineCode;
+import dev.pawl.sandbox.verifier.VerificationException;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** A module's machine code, which has passed the verifier and is executable. */
 public final class NativeCode extends Allocation {
@@ -33,6 +36,7 @@ public final class NativeCode extends Allocation {
    *
    * @throws CompilerBudget.ExceededException if the selected code is too large or too complex
    * @throws VirtualMemory.UnavailableException if there is no room for it
+   * @throws VerificationException if the compiler's output is not provably safe
    */
   public static NativeCode compile(
       CompiledModule module, Selection selection, CompilerBudget budget) {
@@ -41,9 +45,7 @@ public final class NativeCode extends Allocation {
     NativeCode code = new NativeCode(compiled);
     boolean isInstalled = false;
     try {
-      MachineCode machineCode = compiled.link(code.getAddress());
-      Region.CODE.writeCode(code.getAddress(), machineCode.bytes());
-      code.functionOffsets = machineCode.functionOffsets();
+      code.install(compiled.link(code.getAddress()));
       isInstalled = true;
     } finally {
       if (!isInstalled) {
@@ -68,6 +70,21 @@ public final class NativeCode extends Allocation {
       case TIMER -> timerEntry;
       case UPGRADE -> upgradeEntry;
     };
+  }
+
+  /** Takes only the bytes and their offsets from the compiler, which is not trusted. */
+  private void install(MachineCode linked) {
+    Objects.checkFromToIndex(0, linked.bytes().length, getSizeBytes());
+    CodeVerifier.verify(
+        new MachineCode(
+            linked.bytes(),
+            getAddress(),
+            linked.firstInstructionOffset(),
+            linked.functionOffsets(),
+            layout.globalCount() + layout.argumentCount(),
+            Stubs.getAddresses()));
+    Region.CODE.writeCode(getAddress(), linked.bytes());
+    functionOffsets = linked.functionOffsets();
   }
 
   private long findCallback(CompiledModule module, Callback callback) {
