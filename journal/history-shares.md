@@ -62,6 +62,8 @@ Backup seed 5002655 violated it without extracts. Recovery counts a sealed segme
 
 ## Open
 
+The first of these is [fixed since](moved-history.md).
+
 Extracts stay on their node (moved-history). A replica that is moved or gets a snapshot copies only the shared history, and a burst then evicts those chunks without extraction. The answer is `HISTORY_EXPIRED`, never a wrong state.
 Ordinals are local, so a copy would need a request by tenant, and sections that are linked by index and term, as chunks are.
 For a group whose log has had a gap or over 64 terms, `history_start` ignores the extracts, because the time of the gap is not stored.

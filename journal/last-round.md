@@ -50,7 +50,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [budgets11/02](memory-accounts.md) | fixed | `HeapAccountingTest`, `SoakTest.hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage` |
 | [budgets11/03](event-streams.md) | fixed | `OutputWatcherTest.idleConsumerSendsOneReadInAll` |
 | [tenant/07](history-shares.md) | fixed in 0.3.0 | `HistoryShareTest.burstOfOneTenantEvictsNoHistoryOfAnother` |
-| [moved-history](history-shares.md#open) | not reached | `HistoryExtractsTest.newReplicaCopiesTheHistoryOfALightOwner` (fails) |
+| [moved-history](moved-history.md) | fixed in 0.3.0 | `HistoryExtractsTest.newReplicaCopiesTheHistoryOfALightOwner` |
 | [C6](bug-C6.md) | fixed | `DataLossTest.incarnationThatMayReuseIdsRefusesThoseOfItsSibling`, `DataLossTest.unreplicatedDeployOfACrashedLeaderDoesNotTakeAConfirmedVersionNumber`, `ClusterBindingTest.clientFollowsADescendantIncarnationButNotASibling` |
 | [C9](bug-C9.md) | fixed in 0.3.0, see [conditional writes](conditional-writes.md) | `NamedSourceTest.openSucceedsOnlyOnceItHasFencedTheEarlierProducerInEveryPartition` |
 | [clients2/14](bug-clients2-14.md) | fixed in 0.3.0, see [the MQTT spool](mqtt-spool.md) | `BridgeTest.test_refused_stream_keeps_its_order_and_holds_up_no_other` |

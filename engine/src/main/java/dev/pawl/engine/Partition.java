@@ -6,6 +6,7 @@ import dev.pawl.engine.feature.ReplicaHooks;
 import dev.pawl.engine.feature.ReplicaScope;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.TenantExtracts;
 import dev.pawl.engine.runtime.LoopServices;
 import dev.pawl.engine.state.LostInstances;
 import dev.pawl.engine.state.PartitionState;
@@ -171,7 +172,7 @@ final class Partition implements StateMachine {
   public long getProposalMillis(byte[] payload) {
     return Format1Entry.isFormat1(payload)
         ? Long.MAX_VALUE
-        : RecordCursor.readHeader(payload).timeMillis();
+        : RecordCursor.readHeader(TenantExtracts.unwrapEntry(payload)).timeMillis();
   }
 
   /** Evicts while the budget is exceeded, but not the instances that an entry is waiting for. */

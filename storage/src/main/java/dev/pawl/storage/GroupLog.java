@@ -106,7 +106,8 @@ public interface GroupLog {
 
   /**
    * Reads about {@code maxBytes} of the history that {@code gap} lacks. The chunk is empty if this
-   * log lacks the gap's successor or its predecessor, and null if either is unreadable.
+   * log lacks the gap's successor or its predecessor, and null if either is unreadable. Where this
+   * log has only the parts of light owners, it {@linkplain HistoryChunk#isExtract has those}.
    *
    * @param getProposalMillis returns when an entry was proposed, or {@link Long#MAX_VALUE}, on a
    *     background thread. An entry that this replica wrote late is dated by that time.

@@ -10,4 +10,9 @@ import java.util.List;
  */
 public record HistoryChunk(List<LogEntry> entries, long writeMillis) {
   public static final HistoryChunk EMPTY = new HistoryChunk(List.of(), 0);
+
+  /** Returns whether it has only the parts of light owners; see {@link LogEntry#EXTRACT}. */
+  public boolean isExtract() {
+    return entries.size() == 1 && entries.getFirst().type() == LogEntry.EXTRACT;
+  }
 }

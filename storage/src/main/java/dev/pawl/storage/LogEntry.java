@@ -15,6 +15,12 @@ public record LogEntry(long index, long term, byte type, byte[] payload) {
    */
   public static final byte COMMAND_WITHOUT_INPUTS = 3;
 
+  /**
+   * The only entry of a {@link HistoryChunk} that has the light owners' parts of this entry and of
+   * some before it. It exists from cluster version 4, and is never in a log.
+   */
+  public static final byte EXTRACT = 4;
+
   /** Stands for an entry in which a reader's owner has no part. It is never stored. */
   public static final byte OMITTED = -1;
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +60,7 @@ class HistoryExtractsTest {
   private SimulatedNode node = new SimulatedNode(1);
   private SplittableRandom random = new SplittableRandom(1);
   private long term = 1;
+  private boolean hasMoved;
 
   @BeforeEach
   void startNode() {
@@ -205,7 +205,6 @@ class HistoryExtractsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "moved-history", message = "parts on the new replica")
   void newReplicaCopiesTheHistoryOfALightOwner() {
     appendCommands(GROUP, 10, 100, _ -> QUIET);
     appendBurst(GROUP);
@@ -224,6 +223,145 @@ class HistoryExtractsTest {
     }
 
     assertThat(checkHistory(GROUP, QUIET)).as("parts on the new replica").isEqualTo(10);
+  }
+
+  /** The bursts evict the copied chunks, and then the entries that followed them in the WAL. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lightOwnerKeepsItsHistoryThroughMovesAndBursts(boolean writesAgain) {
+    appendCommands(GROUP, 10, 100, _ -> QUIET);
+    int expectedCount = 10;
+    for (int move = 0; move < 4; move++) {
+      appendCommands(GROUP, 10, 20_000, _ -> NOISY);
+      SimulatedNode source = node;
+      moveGroupsTo(createNode(move + 2, CONFIG));
+      appendBurst(move == 2 ? OTHER_GROUP : GROUP);
+      if (writesAgain) {
+        appendCommands(GROUP, 5, 100, _ -> QUIET);
+        expectedCount += 5;
+      }
+      node.restart();
+      node.getStorage().setHistorySplitter(splitter);
+      assertThat(checkHistory(GROUP, QUIET)).isEqualTo(expectedCount);
+      if (move % 2 == 1) {
+        // The former node is now a follower that has lagged into a snapshot.
+        moveGroupsTo(source);
+        appendBurst(GROUP);
+        assertThat(checkHistory(GROUP, QUIET)).isEqualTo(expectedCount);
+      }
+    }
+  }
+
+  @Test
+  void replicaWithASmallerBudgetExtractsWhatItCopies() {
+    appendCommands(GROUP, 10, 100, _ -> QUIET);
+    appendCommands(GROUP, 150, 20_000, _ -> NOISY);
+
+    moveGroupsTo(
+        createNode(2, CONFIG.withLogBytes(256 << 10).withHistory(CONFIG.historyAge(), 1 << 20)));
+
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(10);
+    assertThat(getExtractBytes()).isLessThanOrEqualTo(256 << 10);
+  }
+
+  @Test
+  void copiedExtractExpiresWithItsSource() {
+    appendCommands(GROUP, 1, 100, _ -> QUIET);
+    node.runFor(Duration.ofMinutes(30));
+    appendBurst(GROUP);
+    moveGroupsTo(createNode(2, CONFIG));
+    node.runFor(Duration.ofMinutes(29));
+    assertThat(checkHistory(GROUP, QUIET)).isOne();
+
+    node.runFor(Duration.ofMinutes(2));
+
+    assertThat(node.listFiles("data/wal", ".extract")).isEmpty();
+  }
+
+  @Test
+  void ownerThatWasHeavyAfterAMoveGetsNoOlderParts() {
+    appendCommands(GROUP, 10, 100, _ -> QUIET);
+    appendBurst(GROUP);
+    moveGroupsTo(createNode(2, CONFIG));
+    appendCommands(GROUP, 600, 20_000, _ -> QUIET);
+    appendBurst(GROUP);
+    appendBurst(GROUP);
+
+    checkHistory(GROUP, QUIET);
+    moveGroupsTo(createNode(3, CONFIG));
+    assertThat(checkHistory(GROUP, QUIET)).isLessThan(600);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyReadAfterMovesHasAllPartsFromItsOldestOn(long seed) throws IOException {
+    StorageConfig config = CONFIG.withLogBytes(256 << 10).withHistory(CONFIG.historyAge(), 1 << 20);
+    random = new SplittableRandom(seed);
+    node = createNode(seed, config);
+    SimulatedNode former = createNode(-seed, config);
+    for (int step = 0; step < 60; step++) {
+      int groupId = random.nextInt(1, 3);
+      int heavyOwnerId = random.nextInt(8) == 0 ? random.nextInt(4) : 0;
+      appendCommands(
+          groupId,
+          random.nextInt(2, 40),
+          1 << random.nextInt(10, 16),
+          _ -> random.nextInt(30) == 0 ? random.nextInt(6) : heavyOwnerId);
+      List<Path> extracts = node.listFiles("data/wal", ".extract");
+      int event = random.nextInt(12);
+      if (event < 3) {
+        SimulatedNode target = event == 0 ? createNode(random.nextLong(), config) : former;
+        former = node;
+        moveGroupsTo(target);
+      } else if (event == 3) {
+        node.restart();
+        node.getStorage().setHistorySplitter(splitter);
+        entriesByGroupId.keySet().forEach(this::releaseEntries);
+        term++;
+      } else if (event == 4 && !extracts.isEmpty()) {
+        node.kill();
+        node.getDisk()
+            .createPlatform()
+            .files()
+            .delete(extracts.get(random.nextInt(extracts.size())));
+        node.getStorage().setHistorySplitter(splitter);
+      }
+      IntStream.range(0, 6).forEach(ownerId -> checkHistory(groupId, ownerId));
+    }
+  }
+
+  private SimulatedNode createNode(long seed, StorageConfig config) {
+    SimulatedNode created = new SimulatedNode(seed);
+    created.getDisk().setConfig(config);
+    created.getStorage().setHistorySplitter(splitter);
+    return created;
+  }
+
+  /** Gives {@code target} a snapshot of each group that it lags in, and copies the history. */
+  private void moveGroupsTo(SimulatedNode target) {
+    SimulatedNode source = node;
+    node = target;
+    hasMoved = true;
+    node.runFor(Duration.ofMillis(Math.max(0, source.getEpochMillis() - node.getEpochMillis())));
+    entriesByGroupId.forEach(
+        (groupId, entries) -> {
+          LogEntry last = entries.lastEntry().getValue();
+          GroupLog log = node.getLog(groupId);
+          if (log.getLastIndex() < last.index()) {
+            log.reset(last.index() - 1, entries.get(last.index() - 1).term());
+            log.append(last);
+          }
+          releaseEntries(groupId);
+          HistoryGap.ImportResult result = HistoryGap.ImportResult.STORED;
+          while (result == HistoryGap.ImportResult.STORED) {
+            HistoryGap gap = node.findHistoryGap(groupId).orElse(null);
+            HistoryChunk chunk =
+                gap == null
+                    ? HistoryChunk.EMPTY
+                    : source.exportHistory(groupId, gap, 1 << random.nextInt(15, 20));
+            result = chunk.entries().isEmpty() ? null : node.importHistory(groupId, gap, chunk);
+          }
+        });
   }
 
   static LongStream listSeeds() {
@@ -305,17 +443,20 @@ class HistoryExtractsTest {
     for (long index : count == 0 ? List.of(fromIndex) : List.of(fromIndex, descending.partIndex)) {
       PartCollector ascending = readParts(groupId, ownerId, index, 1);
       // If the reclaimer has deleted a file since, only a later read proves that index was kept.
+      // After a move it also rewrites files, and is slower to delete those that it has unlisted.
       long keptIndex =
-          listHistoryFiles().containsAll(files)
+          !hasMoved && listHistoryFiles().containsAll(files)
               ? descending.partIndex
               : readParts(groupId, ownerId, lastIndex, -1).partIndex;
-      if (ascending.visitedIndex > 0 || (keptIndex > 0 && index >= keptIndex)) {
+      // A copied file may outlast newer parts, and a read from it then ends before those.
+      if ((ascending.visitedIndex > 0 && !hasMoved) || (keptIndex > 0 && index >= keptIndex)) {
         assertThat(ascending.visitedIndex).isEqualTo(lastIndex);
-        assertThat(ascending.parts)
-            .isEqualTo(
-                new PartCollector(ownerId, 1)
-                    .addEntries(entriesByGroupId.get(groupId).tailMap(index)));
       }
+      long endIndex = Math.max(index, ascending.visitedIndex + 1);
+      assertThat(ascending.parts)
+          .isEqualTo(
+              new PartCollector(ownerId, 1)
+                  .addEntries(entriesByGroupId.get(groupId).subMap(index, endIndex)));
     }
     return count;
   }

@@ -30,6 +30,16 @@ public final class TenantExtracts implements HistorySplitter {
   /** An estimate for the headers of an extract. */
   private static final int EXTRACT_BYTES = 48;
 
+  /** Returns the entry inside an extract, or {@code payload} if that is no extract. */
+  public static byte[] unwrapEntry(byte[] payload) {
+    WireReader reader = new WireReader(payload);
+    if ((byte) reader.readByte() != FORMAT) {
+      return payload;
+    }
+    reader.skip(reader.readCount());
+    return reader.readSized();
+  }
+
   @Override
   public void measureCommand(int groupId, byte[] payload, SizeConsumer sizes) {
     if (groupId == Replica.CATALOG_GROUP_ID) {

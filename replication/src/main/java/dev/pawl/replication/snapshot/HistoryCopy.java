@@ -55,6 +55,7 @@ public final class HistoryCopy {
   /** The members that timed out in the last round, if that found nothing to store. */
   private List<Integer> silentMemberIds = List.of();
 
+  private boolean followsExtract;
   private int lastSourceId = Replica.NO_NODE;
   private int remainingAttemptCount;
   private long retryNanos;
@@ -252,7 +253,7 @@ public final class HistoryCopy {
       scheduleRetry(host.heartbeatIntervalNanos);
     } else if (host.runningHistoryCopy == null || equals(host.runningHistoryCopy)) {
       host.runningHistoryCopy = this;
-      round = new HistoryRound(group, lastSourceId, isInputGap);
+      round = new HistoryRound(group, lastSourceId, isInputGap, followsExtract);
       continueRound(round, found);
     }
   }
@@ -278,6 +279,7 @@ public final class HistoryCopy {
     round = null;
     HistoryChunk chunk = current.getChunkToStore();
     silentMemberIds = chunk.entries().isEmpty() ? current.getSilentMemberIds() : List.of();
+    followsExtract = chunk.isExtract();
     if (!chunk.entries().isEmpty()) {
       isAwaitingStorage = true;
       getWal().importHistory(requested, chunk, result -> onImported(requested, result));

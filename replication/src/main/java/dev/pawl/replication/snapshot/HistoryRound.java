@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /**
  * Asks the other replicas in turn for one chunk of a {@link HistoryCopy}. The first that has the
  * chunk ends the round, unless release 0.2.0 has stored some of its entries without their inputs.
+ * An extract is taken only if no member that answers has the entries whole.
  */
 final class HistoryRound {
   private final LocalReplica group;
@@ -31,9 +32,14 @@ final class HistoryRound {
 
   private final List<Integer> silentIds = new ArrayList<>();
   private HistoryChunk chunk = HistoryChunk.EMPTY;
+  private HistoryChunk extract = HistoryChunk.EMPTY;
   private boolean hasCompleteSource;
 
-  HistoryRound(LocalReplica group, int preferredId, boolean isInputGap) {
+  /** Whether the copy has reached the extracts, so that the first one ends the round. */
+  private final boolean followsExtract;
+
+  HistoryRound(LocalReplica group, int preferredId, boolean isInputGap, boolean followsExtract) {
+    this.followsExtract = followsExtract;
     this.isInputGap = isInputGap;
     this.group = group;
     List<Integer> memberIds = group.log.getMembership().getAllMembers();
@@ -51,7 +57,9 @@ final class HistoryRound {
 
   /** Returns the source to ask, or {@link Replica#NO_NODE} if the round has ended. */
   int getSourceId() {
-    return sourceIds.isEmpty() || hasAllInputs() ? Replica.NO_NODE : sourceIds.element();
+    return sourceIds.isEmpty() || hasAllInputs() || (followsExtract && extract.isExtract())
+        ? Replica.NO_NODE
+        : sourceIds.element();
   }
 
   void skipSource() {
@@ -69,7 +77,11 @@ final class HistoryRound {
       awaitedIds.remove(sourceId);
     }
     hasCompleteSource |= coverage == HistoryCoverage.COMPLETE;
-    if (!answer.entries().isEmpty()) {
+    if (answer.isExtract()) {
+      // The whole entries have expired on that member.
+      hasCompleteSource = true;
+      extract = isInputGap || extract.isExtract() ? extract : answer;
+    } else if (!answer.entries().isEmpty()) {
       chunk = chunk.entries().isEmpty() ? answer : fillInputsFrom(answer);
     }
   }
@@ -96,7 +108,9 @@ final class HistoryRound {
   HistoryChunk getChunkToStore() {
     List<LogEntry> entries = chunk.entries();
     int count = (int) entries.stream().takeWhile(entry -> !lacksInputs(entry)).count();
-    if (isInputGap) {
+    if (entries.isEmpty()) {
+      return extract;
+    } else if (isInputGap) {
       return new HistoryChunk(entries.subList(0, count), chunk.writeMillis());
     } else if (count == entries.size() || (count == 0 && awaitedIds.isEmpty())) {
       return chunk;

@@ -176,19 +176,19 @@ public final class FrameReader {
         fields.readBoolean()
             ? new RecoveryTarget(Electorate.readFrom(fields), readNonNegative())
             : null;
-    List<LogEntry> entries = readEntries(previous, term);
+    List<LogEntry> entries = readEntries(previous, term, LogEntry.COMMAND_WITHOUT_INPUTS);
     return new Append(
         probeId, previous, commitIndex, confirmationRound, isResponseRequested, target, entries);
   }
 
-  private List<LogEntry> readEntries(LogPosition previous, long maxTerm) {
+  private List<LogEntry> readEntries(LogPosition previous, long maxTerm, byte maxType) {
     List<LogEntry> entries = new ArrayList<>();
     long minTerm = previous.term();
     for (int remaining = fields.readCount(); remaining > 0; remaining--) {
       long index = previous.index() + entries.size() + 1;
       long term = fields.readVarint();
       int type = fields.readByte();
-      if (term < minTerm || term > maxTerm || type > LogEntry.COMMAND_WITHOUT_INPUTS) {
+      if (term < minTerm || term > maxTerm || type > maxType) {
         throw new MalformedDataException(
             "entry %d has type %d and term %d; expected a known type and a term in [%d, %d]"
                 .formatted(index, type, term, minTerm, maxTerm));
@@ -208,11 +208,14 @@ public final class FrameReader {
     boolean isBehind = fields.readBoolean();
     long writeMillis = readNonNegative();
     long previousIndex = readNonNegative();
-    List<LogEntry> entries = readEntries(new LogPosition(0, previousIndex), successor.term());
+    List<LogEntry> entries =
+        readEntries(new LogPosition(0, previousIndex), successor.term(), LogEntry.EXTRACT);
     if (previousIndex + entries.size() + 1 != successor.index()) {
       throw new MalformedDataException("history does not end before entry " + successor.index());
     }
-    if (!entries.isEmpty()) {
+    if (entries.size() > 1 && entries.stream().anyMatch(it -> it.type() == LogEntry.EXTRACT)) {
+      throw new MalformedDataException("history has an extract beside other entries");
+    } else if (!entries.isEmpty()) {
       return new Message.HistoryResponse(
           successor, new HistoryChunk(entries.reversed(), writeMillis), HistoryCoverage.UNKNOWN);
     }

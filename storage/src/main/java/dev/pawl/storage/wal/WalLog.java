@@ -15,6 +15,7 @@ import dev.pawl.storage.wal.segments.SegmentFormat;
 import dev.pawl.storage.wal.segments.WalRecord;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
@@ -262,7 +263,10 @@ final class WalLog implements GroupLog, OpenLog {
       ToLongFunction<LogEntry> getProposalMillis,
       Consumer<@Nullable HistoryChunk> callback) {
     queryHistory(
-        cursor -> Optional.of(cursor.readChunk(gap, maxBytes, getProposalMillis)),
+        cursor ->
+            Optional.of(
+                cursor.exportChunk(
+                    gap, maxBytes, getProposalMillis, wal.getReaders().getExporter())),
         Optional.<HistoryChunk>empty(),
         chunk -> callback.accept(chunk.orElse(null)));
   }
@@ -273,8 +277,15 @@ final class WalLog implements GroupLog, OpenLog {
     HistoryArchive.Key key =
         new HistoryArchive.Key(
             groupId, state.getGeneration(), gap.successorIndex(), gap.successorTerm());
-    wal.getReaders()
-        .importHistory(key, chunk, result -> wal.execute(() -> callback.accept(result)));
+    Consumer<HistoryGap.ImportResult> onResult =
+        result -> wal.execute(() -> callback.accept(result));
+    queryHistory(
+        cursor -> OptionalLong.of(cursor.findSuccessorSegment(gap)),
+        OptionalLong.empty(),
+        segment ->
+            segment.ifPresentOrElse(
+                number -> wal.getReaders().importHistory(key, chunk, number, onResult),
+                () -> callback.accept(HistoryGap.ImportResult.FAILED)));
   }
 
   private <T> void queryHistory(

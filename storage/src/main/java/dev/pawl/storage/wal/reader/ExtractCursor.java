@@ -2,6 +2,7 @@ package dev.pawl.storage.wal.reader;
 
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.wal.reader.HistoryArchive.ChunkFile;
 import dev.pawl.storage.wal.segments.GroupIndex;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one owner's history of one group in one direction, on a reader thread: from the {@link
- * HistoryCursor} where that has the entry, and otherwise from the {@link HistoryExtracts}.
+ * HistoryCursor} where that has the entry or a {@link ChunkExtract}, and otherwise from the {@link
+ * HistoryExtracts}.
  */
 final class ExtractCursor {
   private final GroupIndex group;
@@ -22,11 +24,14 @@ final class ExtractCursor {
   private final int ownerId;
   private final boolean isAscending;
 
-  /** Extracts serve only the entries from here on, among which the WAL had no gap. */
-  private final long minIndex;
+  /** The chain serves the entries from here on, which have been in the WAL without a gap. */
+  private long minIndex;
 
-  /** The first entry that the WAL had before the chain was looked up, or 0 before that. */
+  /** The first entry that the WAL or a file had before the chain was looked up, or 0. */
   private long endIndex;
+
+  /** The segment of {@link #minIndex} if the owner has lost nothing from there on, or none. */
+  private long startNumber;
 
   /** The loaded file and the newer ones of the chain, the loaded one first. */
   private final Deque<Long> fileIds = new ArrayDeque<>();
@@ -45,7 +50,6 @@ final class ExtractCursor {
     this.extracts = extracts;
     this.ownerId = ownerId;
     this.isAscending = isAscending;
-    minIndex = history.getLastRangeStartIndex();
   }
 
   /**
@@ -56,15 +60,32 @@ final class ExtractCursor {
     while (true) {
       if (index >= endIndex || index < minIndex) {
         LogEntry entry = history.find(index);
-        if (entry != null || index < minIndex || !group.getState().hasOrdinal(index)) {
+        ChunkExtract extract = entry == null ? history.findExtract(index) : null;
+        if (extract != null) {
+          long extractMinIndex = extract.getMinIndex(ownerId);
+          LogEntry part = extract.findPart(ownerId, index, isAscending);
+          if (index < extractMinIndex) {
+            return null;
+          } else if (part != null) {
+            return part;
+          }
+          index = isAscending ? extract.getSuccessorIndex() : extractMinIndex - 1;
+          continue;
+        } else if (entry != null || !history.isInWalPart(index)) {
           return entry;
         }
-        if (!tryOpenChain(index)) {
+        openChain(index);
+        if (findFloor(index) == null && !hasReachedStart()) {
           return null;
         }
       }
       if (!isAscending) {
-        return findFloor(index);
+        LogEntry floor = findFloor(index);
+        if (floor != null || !hasReachedStart()) {
+          return floor;
+        }
+        index = minIndex - 1;
+        continue;
       }
       while (entriesByIndex.ceilingKey(index) == null && fileIds.size() > 1) {
         fileIds.pop();
@@ -85,23 +106,38 @@ final class ExtractCursor {
     }
   }
 
-  /** Only an entry at or before {@code index} proves that the chain reaches back to it. */
-  private boolean tryOpenChain(long index) throws IOException {
-    endIndex = history.findFirstIndexInWal(index + 1);
-    HistoryExtracts.Chain chain = extracts.findChain(ownerId);
+  private void openChain(long index) throws IOException {
+    minIndex = history.getWalPartStartIndex(index);
+    endIndex = history.findFirstIndexAfterDeleted(index);
+    HistoryExtracts.Coverage coverage = extracts.getCoverage();
+    HistoryExtracts.Chain chain = coverage.chainsByOwnerId().get(ownerId);
     previousFileId = chain == null ? ExtractSection.NO_FILE : chain.lastFileId();
+    ChunkFile olderFile = history.findFile(minIndex - 1);
+    startNumber =
+        olderFile != null && coverage.getStartNumber(ownerId) <= olderFile.successorSegment()
+            ? olderFile.successorSegment()
+            : ChunkFile.NO_SEGMENT;
     fileIds.clear();
     entriesByIndex = new TreeMap<>();
-    return findFloor(index) != null;
+  }
+
+  /**
+   * Returns whether the owner provably has no part between {@link #minIndex} and the loaded file.
+   * Otherwise only a part at or before an index proves that the chain reaches back to it.
+   */
+  private boolean hasReachedStart() {
+    return startNumber != ChunkFile.NO_SEGMENT
+        && HistoryExtracts.precedesSegment(previousFileId, startNumber);
   }
 
   private @Nullable LogEntry findFloor(long index) throws IOException {
     Map.Entry<Long, LogEntry> floor = entriesByIndex.floorEntry(index);
     while (floor == null) {
-      fileIds.push(previousFileId);
-      if (!tryLoadFile(previousFileId)) {
+      long fileId = previousFileId;
+      if (hasReachedStart() || !tryLoadFile(fileId)) {
         return null;
       }
+      fileIds.push(fileId);
       floor = entriesByIndex.floorEntry(index);
     }
     return floor.getValue();

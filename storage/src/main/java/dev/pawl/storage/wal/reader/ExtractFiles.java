@@ -84,6 +84,10 @@ public final class ExtractFiles {
     return requireNonNull(filesById.get(id));
   }
 
+  @Nullable ExtractFile findFile(long id) {
+    return filesById.get(id);
+  }
+
   /** Counts whole blocks. */
   long getSizeBytes() {
     return sizeBytes.get();

@@ -1,6 +1,7 @@
 package dev.pawl.storage.wal.reader;
 
 import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.HistoryChunk;
@@ -29,11 +30,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +44,20 @@ import org.jspecify.annotations.Nullable;
  * segments share the budgets of history, and the oldest goes first. Thread-safe, and no I/O runs
  * under its lock.
  *
+ * <p>From cluster version 4, a file may instead hold a {@link ChunkExtract}. It has the position of
+ * a chunk in the chain, and is deleted for its size only by {@link ArchiveReclaimer}.
+ *
  * <pre>
- * name     the fields of {@link Key}, then first index, first term and write time
+ * name     the fields of {@link Key}, then first index, first term, write time and,
+ *          if it has one, the successor's segment
  * content  for each entry, oldest first: term varint | type 1 | sized payload; then CRC32C 4
  * </pre>
  */
 public final class HistoryArchive {
   private static final System.Logger LOGGER = System.getLogger(HistoryArchive.class.getName());
-  private static final String PARTIAL_SUFFIX = ".history-partial";
+  private static final String CHUNK_SUFFIX = ".history";
+  private static final String EXTRACT_SUFFIX = ".extract";
+  private static final String PARTIAL_SUFFIX = "-partial";
 
   /**
    * An empty file that exists only while its chunk must, so a missing chunk is not taken for
@@ -57,9 +65,19 @@ public final class HistoryArchive {
    */
   private static final String MARKER_SUFFIX = ".retained";
 
-  private static final Pattern FILE_NAME = Pattern.compile("(\\d+-){6}\\d+\\.(history|retained)");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(\\d+-){6,7}\\d+\\.(history|retained|extract)");
   private static final Pattern SEPARATOR = Pattern.compile("\\D+");
   private static final int MIN_CHUNKS_PER_HISTORY_AGE = 100;
+  private static final Comparator<Key> KEY_ORDER =
+      Comparator.comparingInt(Key::groupId)
+          .thenComparingInt(Key::generation)
+          .thenComparingLong(Key::successorIndex)
+          .thenComparingLong(Key::successorTerm);
+  private static final Comparator<ChunkFile> AGE_ORDER =
+      Comparator.comparingLong(ChunkFile::writeMillis)
+          .thenComparingLong(ChunkFile::firstIndex)
+          .thenComparing(ChunkFile::key, KEY_ORDER);
 
   /** Names a chunk by the entry that follows it. Logs that share an entry share all before it. */
   public record Key(int groupId, int generation, long successorIndex, long successorTerm) {
@@ -68,13 +86,37 @@ public final class HistoryArchive {
     }
   }
 
-  record ChunkFile(Key key, long firstIndex, long firstTerm, long writeMillis, long sizeBytes) {
+  /**
+   * @param successorSegment no later than the segment that had the successor, which tells a reader
+   *     how far back it must follow the {@link HistoryExtracts} to reach this file. It is {@link
+   *     #NO_SEGMENT} outside the chain, and below cluster version 4
+   */
+  record ChunkFile(
+      Key key,
+      long firstIndex,
+      long firstTerm,
+      long writeMillis,
+      long successorSegment,
+      boolean isExtract,
+      long sizeBytes) {
+    static final long NO_SEGMENT = -1;
+
+    boolean isExtractable() {
+      return !isExtract && successorSegment != NO_SEGMENT;
+    }
+
+    /** Extracts can be tiny and many, so they count in whole blocks. */
+    long getChargedBytes() {
+      return isExtract ? SegmentFormat.roundUpToBlock((int) sizeBytes) : sizeBytes;
+    }
+
     boolean contains(long index) {
       return index >= firstIndex && index < key.successorIndex();
     }
 
-    ChunkFile withSize(long bytes) {
-      return new ChunkFile(key, firstIndex, firstTerm, writeMillis, bytes);
+    ChunkFile withContent(boolean hasExtract, long bytes) {
+      return new ChunkFile(
+          key, firstIndex, firstTerm, writeMillis, successorSegment, hasExtract, bytes);
     }
   }
 
@@ -98,18 +140,12 @@ public final class HistoryArchive {
   private final ExpiryClock expiryClock;
   private final StorageConfig config;
   private final StorageContext context;
-  private final NavigableMap<Key, ChunkFile> filesByKey =
-      new TreeMap<>(
-          Comparator.comparingInt(Key::groupId)
-              .thenComparingInt(Key::generation)
-              .thenComparingLong(Key::successorIndex)
-              .thenComparingLong(Key::successorTerm));
-  private final Queue<ChunkFile> filesByAge =
-      new PriorityQueue<>(
-          Comparator.comparingLong(ChunkFile::writeMillis)
-              .thenComparingLong(ChunkFile::firstIndex));
+  private final NavigableMap<Key, ChunkFile> filesByKey = new TreeMap<>(KEY_ORDER);
+  private final NavigableSet<ChunkFile> chunksByAge = new TreeSet<>(AGE_ORDER);
+  private final NavigableSet<ChunkFile> extractsByAge = new TreeSet<>(AGE_ORDER);
   private final Set<ChunkFile> damagedFiles = new HashSet<>();
   private long sizeBytes;
+  private long extractBytes;
 
   public HistoryArchive(
       WalDirectory directory,
@@ -130,11 +166,12 @@ public final class HistoryArchive {
   /** Lists the stored chunks, and deletes those that a crash has left unfinished. */
   public void loadFiles() throws IOException {
     for (String name : files.listNames(directory)) {
-      if (name.endsWith(PARTIAL_SUFFIX)) {
+      if (name.endsWith(CHUNK_SUFFIX + PARTIAL_SUFFIX)
+          || name.endsWith(EXTRACT_SUFFIX + PARTIAL_SUFFIX)) {
         files.delete(directory.resolve(name));
       } else if (FILE_NAME.matcher(name).matches()) {
         long[] fields = SEPARATOR.splitAsStream(name).mapToLong(Long::parseLong).toArray();
-        Path path = directory.resolve(name.replace(MARKER_SUFFIX, ".history"));
+        Path path = directory.resolve(name.replace(MARKER_SUFFIX, CHUNK_SUFFIX));
         FileSystem.Attributes attributes = files.findAttributes(path);
         Key key = new Key((int) fields[0], (int) fields[1], fields[2], fields[3]);
         ChunkFile file =
@@ -143,33 +180,55 @@ public final class HistoryArchive {
                 fields[4],
                 fields[5],
                 fields[6],
+                fields.length > 7 ? fields[7] : ChunkFile.NO_SEGMENT,
+                name.endsWith(EXTRACT_SUFFIX),
                 attributes == null ? 0 : attributes.sizeBytes());
+        if (attributes != null && name.endsWith(MARKER_SUFFIX)) {
+          continue;
+        }
+        // The numbers of lost segments are used again, and a crash may have left both kinds.
+        ChunkFile other = filesByKey.get(key);
+        if (file.successorSegment() > segments.getActiveNumber()
+            || (other != null && !file.isExtract())) {
+          deleteFile(file);
+          continue;
+        } else if (other != null) {
+          removeFile(other);
+        }
+        addFile(file);
         if (attributes == null) {
-          addFile(file);
           markDamagedIfRetained(file, new DamagedDataException(path + " is missing"));
-        } else if (!name.endsWith(MARKER_SUFFIX)) {
-          addFile(file);
         }
       }
     }
+  }
+
+  synchronized long getExtractBytes() {
+    return extractBytes;
+  }
+
+  /** Returns a copy, oldest first. */
+  synchronized List<ChunkFile> getExtractFiles() {
+    return List.copyOf(extractsByAge);
   }
 
   public synchronized long getSizeBytes() {
     return sizeBytes;
   }
 
-  /** Returns the time from which the oldest file expires, or {@link Long#MAX_VALUE}. */
+  /** Returns the time from which the oldest whole chunk expires, or {@link Long#MAX_VALUE}. */
   public synchronized long getOldestWriteMillis() {
-    return filesByAge.isEmpty() ? Long.MAX_VALUE : filesByAge.element().writeMillis();
+    return chunksByAge.isEmpty() ? Long.MAX_VALUE : chunksByAge.first().writeMillis();
   }
 
   long getMaxChunkSpanMillis() {
     return config.historyAge().toMillis() / MIN_CHUNKS_PER_HISTORY_AGE;
   }
 
-  /** Returns the longest time by which a segment's date follows that of an entry in it. */
-  long getMaxSegmentSpanMillis() {
-    return config.getMaxSegmentSpan().toMillis();
+  /** An entry counts as written at most the span of a segment after it was proposed. */
+  long limitWriteMillis(long writeMillis, long proposalMillis) {
+    long spanMillis = config.getMaxSegmentSpan().toMillis();
+    return Math.min(writeMillis - spanMillis, proposalMillis) + spanMillis;
   }
 
   public long getDamageCount() {
@@ -185,13 +244,13 @@ public final class HistoryArchive {
   }
 
   /**
-   * Returns the intact files with an entry at {@code index}, whether or not they are in a chain.
+   * Returns the intact chunks with an entry at {@code index}, whether or not they are in a chain.
    */
   synchronized List<ChunkFile> findIntactFiles(GroupIndex group, long index) {
     LogState state = group.getState();
     Key first = new Key(group.getGroupId(), state.getGeneration(), index + 1, 0);
     return filesByKey.subMap(first, first.withSuccessor(Long.MAX_VALUE, 0)).values().stream()
-        .filter(file -> file.contains(index) && !damagedFiles.contains(file))
+        .filter(file -> file.contains(index) && !file.isExtract() && !damagedFiles.contains(file))
         .toList();
   }
 
@@ -232,14 +291,22 @@ public final class HistoryArchive {
   /** Returns the entries, oldest first, or none if the file has expired meanwhile. */
   List<LogEntry> readEntries(ChunkFile file) throws IOException {
     try {
-      return decodeEntries(
-          file, FileOperations.readFile(files, getPath(file, ".history"), Integer.MAX_VALUE));
+      return decodeEntries(file, FileOperations.readFile(files, getPath(file), Integer.MAX_VALUE));
     } catch (DamagedDataException damage) {
       if (markDamagedIfRetained(file, damage)) {
         throw damage;
       }
       return List.of();
     }
+  }
+
+  /** Like {@link #readEntries}, but follows a chunk that has become an extract meanwhile. */
+  List<LogEntry> readEntriesOrExtract(ChunkFile file) throws IOException {
+    List<LogEntry> entries = readEntries(file);
+    ChunkFile current = entries.isEmpty() ? findIntactFile(file.key()) : null;
+    return current != null && current.isExtract() && current.firstIndex() == file.firstIndex()
+        ? readEntries(current)
+        : entries;
   }
 
   /** The scrubber's pass over these files. */
@@ -249,8 +316,7 @@ public final class HistoryArchive {
         return;
       }
       try {
-        decodeEntries(
-            file, scrubber.readBytes(getPath(file, ".history"), 0, (int) file.sizeBytes()));
+        decodeEntries(file, scrubber.readBytes(getPath(file), 0, (int) file.sizeBytes()));
       } catch (DamagedDataException _) {
         verifyWholeFile(file);
       }
@@ -267,7 +333,9 @@ public final class HistoryArchive {
   }
 
   private synchronized List<ChunkFile> getIntactFiles() {
-    return filesByAge.stream().filter(file -> !damagedFiles.contains(file)).toList();
+    return Stream.concat(chunksByAge.stream(), extractsByAge.stream())
+        .filter(file -> !damagedFiles.contains(file))
+        .toList();
   }
 
   /** Returns false if {@code file} has expired. */
@@ -282,51 +350,82 @@ public final class HistoryArchive {
   }
 
   private List<LogEntry> decodeEntries(ChunkFile file, byte[] bytes) throws DamagedDataException {
-    Path path = getPath(file, ".history");
+    Path path = getPath(file);
     int end = bytes.length - Integer.BYTES;
     if (end <= 0 || Bytes.getInt(bytes, end) != SegmentFormat.computeChecksum(bytes, 0, end)) {
       throw new DamagedDataException(path + " has a wrong checksum");
     }
     List<LogEntry> entries = new ArrayList<>();
+    long firstIndex = file.isExtract() ? file.key().successorIndex() - 1 : file.firstIndex();
     WireReader reader = new WireReader(bytes, 0, end);
     while (reader.hasRemaining()) {
       entries.add(
           new LogEntry(
-              file.firstIndex() + entries.size(),
+              firstIndex + entries.size(),
               reader.readVarint(),
               (byte) reader.readByte(),
               reader.readSized()));
     }
-    if (file.firstIndex() + entries.size() != file.key().successorIndex()) {
+    if (firstIndex + entries.size() != file.key().successorIndex()) {
       throw new DamagedDataException(path + " has other entries than its name states");
     }
     return entries;
   }
 
-  /** Replaces a damaged file with {@code key}. An intact one gets the inputs that it lacks. */
-  ImportResult addChunk(Key key, HistoryChunk chunk) throws IOException {
+  /**
+   * Replaces a damaged file with {@code key}. An intact chunk gets the inputs that it lacks. A
+   * chunk of the chain that exceeds the size of history is stored as an extract.
+   */
+  ImportResult addChunk(Key key, HistoryChunk chunk, long successorSegment) throws IOException {
     if (!hasSpace()) {
       return ImportResult.FAILED;
     }
-    ChunkFile intact = findIntactFile(key);
-    if (intact != null) {
-      return addInputs(intact, chunk.entries());
+    ChunkFile replaced = findFile(key);
+    if (replaced != null && !replaced.isExtract() && !isDamaged(replaced)) {
+      return addInputs(replaced, chunk.entries());
     }
-    List<LogEntry> entries = truncateAtOlderFile(key, chunk.entries());
-    byte[] bytes = encodeEntries(entries.reversed());
-    LogEntry first = entries.getLast();
     long writeMillis = Math.min(chunk.writeMillis(), context.clock().getEpochMillis());
-    ChunkFile file = new ChunkFile(key, first.index(), first.term(), writeMillis, bytes.length);
-    if (isExpired(file, bytes.length, false)) {
+    long segment = extracts.isEnabled() ? successorSegment : ChunkFile.NO_SEGMENT;
+    List<LogEntry> entries = truncateAtOlderFile(key, chunk.entries()).reversed();
+    byte[] bytes = encodeEntries(entries);
+    LogEntry first = entries.getFirst();
+    ChunkFile file =
+        new ChunkFile(key, first.index(), first.term(), writeMillis, segment, false, bytes.length);
+    if (isExpiredByAge(file)) {
       return ImportResult.OVER_BUDGET;
+    } else if (chunk.isExtract() || isExpiredBySize(file, bytes.length, false)) {
+      ChunkExtract extract;
+      try {
+        extract =
+            chunk.isExtract()
+                ? truncateAtOlderFile(key, ChunkExtract.decode(first))
+                : extracts.splitEntries(key.groupId(), entries);
+      } catch (MalformedDataException error) {
+        LOGGER.log(System.Logger.Level.WARNING, "Received a malformed extract of history", error);
+        return ImportResult.FAILED;
+      }
+      if (extract == null || !file.isExtractable() || extracts.getBudgetBytes() == 0) {
+        return ImportResult.OVER_BUDGET;
+      }
+      bytes = encodeEntries(List.of(extract.encode()));
+      long index = extract.getFirstIndex();
+      file =
+          new ChunkFile(
+              key, index, extract.getTerm(index), writeMillis, segment, true, bytes.length);
     }
-    ChunkFile replaced = removeFile(key);
     if (replaced != null) {
-      deleteFile(replaced);
+      removeFile(replaced);
     }
     if (!tryWriteFile(file, bytes)) {
       return ImportResult.FAILED;
+    } else if (!file.isExtract()) {
+      createMarker(file);
     }
+    addFile(file);
+    return ImportResult.STORED;
+  }
+
+  private void createMarker(ChunkFile file) throws IOException {
     try {
       files.createFile(getPath(file, MARKER_SUFFIX));
     } catch (IOException error) {
@@ -334,8 +433,20 @@ public final class HistoryArchive {
           System.Logger.Level.WARNING, "Cannot create " + getPath(file, MARKER_SUFFIX), error);
     }
     files.syncDirectory(directory);
-    addFile(file);
-    return ImportResult.STORED;
+  }
+
+  /** Returns false if {@code extract}, which has the entries of {@code file}, cannot be written. */
+  boolean tryReplaceFile(ChunkFile file, ChunkExtract extract) throws IOException {
+    byte[] bytes = encodeEntries(List.of(extract.encode()));
+    ChunkFile rewritten = file.withContent(true, bytes.length);
+    if (!tryWriteFile(rewritten, bytes)) {
+      return false;
+    } else if (!tryRelistFile(file, rewritten)) {
+      deleteFile(rewritten);
+    } else if (!file.isExtract()) {
+      deleteFile(file);
+    }
+    return true;
   }
 
   /** The file keeps its name, so a crash leaves either content. */
@@ -356,7 +467,7 @@ public final class HistoryArchive {
     if (!tryWriteFile(file, bytes)) {
       return ImportResult.FAILED;
     }
-    if (!tryRelistFile(file, file.withSize(bytes.length))) {
+    if (!tryRelistFile(file, file.withContent(false, bytes.length))) {
       deleteFile(file);
     }
     return ImportResult.STORED;
@@ -374,14 +485,14 @@ public final class HistoryArchive {
   }
 
   private boolean tryWriteFile(ChunkFile file, byte[] bytes) throws IOException {
-    Path partialPath = getPath(file, PARTIAL_SUFFIX);
+    Path partialPath = getPath(file, getSuffix(file) + PARTIAL_SUFFIX);
     try {
       files.createFile(partialPath);
       try (FileHandle handle = files.open(partialPath, FileSystem.Access.WRITE)) {
         handle.write(ByteBuffer.wrap(bytes), 0);
         handle.sync();
       }
-      files.rename(partialPath, getPath(file, ".history"));
+      files.rename(partialPath, getPath(file));
     } catch (IOException error) {
       LOGGER.log(System.Logger.Level.WARNING, "Cannot write " + partialPath, error);
       files.delete(partialPath);
@@ -400,7 +511,7 @@ public final class HistoryArchive {
   private synchronized boolean tryRelistFile(ChunkFile file, ChunkFile rewritten) {
     boolean isRetained = file.equals(filesByKey.get(file.key()));
     if (isRetained) {
-      unlistFile(file);
+      tryUnlistFile(file);
       addFile(rewritten);
     }
     return isRetained;
@@ -415,51 +526,93 @@ public final class HistoryArchive {
     return entries.subList(0, (int) Math.min(newerCount + 1, entries.size()));
   }
 
-  /** Only the reclaimer calls it. */
-  public void removeExpiredFiles() throws IOException {
-    for (ChunkFile file = pollExpiredFile(); file != null; file = pollExpiredFile()) {
+  /** An extract, too, ends where the next older file begins. */
+  private synchronized ChunkExtract truncateAtOlderFile(Key key, ChunkExtract extract) {
+    return filesByKey
+        .subMap(
+            key.withSuccessor(extract.getFirstIndex(), 0),
+            true,
+            key.withSuccessor(key.successorIndex(), 0),
+            false)
+        .descendingKeySet()
+        .stream()
+        .filter(older -> older.successorTerm() == extract.getTerm(older.successorIndex()))
+        .findFirst()
+        .map(older -> extract.slice(older.successorIndex(), key.successorIndex()))
+        .orElse(extract);
+  }
+
+  /** Returns the next file that must go. An extract goes before a group must flush for space. */
+  synchronized @Nullable ChunkFile findExpiredFile() {
+    if (!extractsByAge.isEmpty()
+        && (isExpiredByAge(extractsByAge.first()) || context.volume().getLogDeficitBytes() > 0)) {
+      return extractsByAge.first();
+    }
+    ChunkFile oldest = chunksByAge.isEmpty() ? null : chunksByAge.first();
+    return oldest != null && (isExpiredByAge(oldest) || isExpiredBySize(oldest, 0, !hasSpace()))
+        ? oldest
+        : null;
+  }
+
+  /** Has no effect if {@code file} was removed or rewritten meanwhile. */
+  void removeFile(ChunkFile file) throws IOException {
+    if (tryUnlistFile(file)) {
       deleteFile(file);
-      context.volume().refresh();
     }
   }
 
   private void deleteFile(ChunkFile file) throws IOException {
-    files.delete(getPath(file, MARKER_SUFFIX));
-    files.syncDirectory(directory);
-    files.delete(getPath(file, ".history"));
+    if (!file.isExtract()) {
+      files.delete(getPath(file, MARKER_SUFFIX));
+      files.syncDirectory(directory);
+    }
+    files.delete(getPath(file));
   }
 
-  private synchronized @Nullable ChunkFile pollExpiredFile() {
-    ChunkFile oldest = filesByAge.peek();
-    return oldest != null && isExpired(oldest, 0, !hasSpace()) ? unlistFile(oldest) : null;
-  }
-
-  private synchronized @Nullable ChunkFile removeFile(Key key) {
-    ChunkFile file = filesByKey.get(key);
-    return file == null ? null : unlistFile(file);
-  }
-
-  private synchronized ChunkFile unlistFile(ChunkFile file) {
-    filesByKey.remove(file.key(), file);
-    filesByAge.remove(file);
+  private synchronized boolean tryUnlistFile(ChunkFile file) {
+    if (!filesByKey.remove(file.key(), file)) {
+      return false;
+    }
+    (file.isExtract() ? extractsByAge : chunksByAge).remove(file);
     damagedFiles.remove(file);
-    sizeBytes -= file.sizeBytes();
-    return file;
+    addBytes(file, -file.getChargedBytes());
+    return true;
   }
 
-  private boolean isExpired(ChunkFile file, long addedBytes, boolean lacksSpace) {
+  boolean isExpiredByAge(ChunkFile file) {
+    return expiryClock.getEpochMillis() - file.writeMillis() >= config.historyAge().toMillis();
+  }
+
+  /** Until the splitter is there, a chunk would leave no extract. */
+  private boolean isExpiredBySize(ChunkFile file, long addedBytes, boolean lacksSpace) {
+    long totalBytes = segments.getSealedSizeBytes() + extracts.getSizeBytes() + getSizeBytes();
     boolean isOverBudget =
-        lacksSpace
-            || segments.getSealedSizeBytes() + extracts.getSizeBytes() + getSizeBytes() + addedBytes
-                > config.historyBytes();
-    return expiryClock.getEpochMillis() - file.writeMillis() >= config.historyAge().toMillis()
-        || (isOverBudget && file.writeMillis() <= getSegmentMillis(segments.getFirstNumber()));
+        totalBytes + addedBytes > config.historyBytes() && !extracts.isAwaitingSplitter();
+    return (lacksSpace || isOverBudget)
+        && file.writeMillis() <= getSegmentMillis(segments.getFirstNumber());
   }
 
   private synchronized void addFile(ChunkFile file) {
     filesByKey.put(file.key(), file);
-    filesByAge.add(file);
-    sizeBytes += file.sizeBytes();
+    (file.isExtract() ? extractsByAge : chunksByAge).add(file);
+    addBytes(file, file.getChargedBytes());
+  }
+
+  private void addBytes(ChunkFile file, long bytes) {
+    sizeBytes += bytes;
+    extractBytes += file.isExtract() ? bytes : 0;
+  }
+
+  private synchronized @Nullable ChunkFile findFile(Key key) {
+    return filesByKey.get(key);
+  }
+
+  private static String getSuffix(ChunkFile file) {
+    return file.isExtract() ? EXTRACT_SUFFIX : CHUNK_SUFFIX;
+  }
+
+  private Path getPath(ChunkFile file) {
+    return getPath(file, getSuffix(file));
   }
 
   private @Nullable ChunkFile findFile(GroupIndex group, long index, long term) {
@@ -472,7 +625,7 @@ public final class HistoryArchive {
     return directory.resolve(
         String.format(
             Locale.ROOT,
-            "%d-%d-%d-%d-%d-%d-%d%s",
+            "%d-%d-%d-%d-%d-%d-%d%s%s",
             key.groupId(),
             key.generation(),
             key.successorIndex(),
@@ -480,6 +633,7 @@ public final class HistoryArchive {
             file.firstIndex(),
             file.firstTerm(),
             file.writeMillis(),
+            file.successorSegment() == ChunkFile.NO_SEGMENT ? "" : "-" + file.successorSegment(),
             suffix));
   }
 }

@@ -30,6 +30,7 @@ public final class HistoryCursor {
   private HistoryArchive.@Nullable GroupFiles groupFiles;
   private HistoryArchive.@Nullable ChunkFile loadedFile;
   private List<LogEntry> loadedEntries = List.of();
+  private @Nullable ChunkExtract loadedExtract;
 
   /** The file that has replaced the last damaged entry of the WAL. */
   private HistoryArchive.@Nullable ChunkFile replacement;
@@ -50,17 +51,27 @@ public final class HistoryCursor {
     lastRangeStartIndex = group.getState().getRangeStartIndexes().stream().findFirst().orElse(0L);
   }
 
-  long getLastRangeStartIndex() {
-    return lastRangeStartIndex;
+  /** Returns the file of the group's chain that has {@code index}. */
+  HistoryArchive.@Nullable ChunkFile findFile(long index) {
+    return getFiles().findFile(index);
+  }
+
+  /** Returns whether only the WAL has had that entry, and no gap separates it from the last. */
+  boolean isInWalPart(long index) {
+    return index >= getNewestGapSuccessorIndex()
+        && group.getState().hasOrdinal(index)
+        && findFile(index) == null;
   }
 
   /**
-   * Returns the first entry from {@code minIndex} on whose segment is retained, or the index after
-   * the last. {@code minIndex} is in the last range.
+   * Returns the first entry after {@code deletedIndex} that a file or a retained segment has, or
+   * the index after the last.
    */
-  long findFirstIndexInWal(long minIndex) throws IOException {
-    long low = minIndex;
-    long high = group.getState().getLastIndex() + 1;
+  long findFirstIndexAfterDeleted(long deletedIndex) throws IOException {
+    long low = deletedIndex + 1;
+    long high =
+        Objects.requireNonNullElse(
+            getFiles().filesByFirstIndex().ceilingKey(low), group.getState().getLastIndex() + 1);
     while (low < high) {
       long middle = (low + high) >>> 1;
       if (findInWal(middle) == null) {
@@ -160,12 +171,29 @@ public final class HistoryCursor {
 
   private @Nullable LogEntry findInFile(HistoryArchive.ChunkFile file, long index)
       throws IOException {
-    if (!file.equals(loadedFile)) {
-      loadedEntries = archive.readEntries(file);
-      loadedFile = file;
-    }
+    loadFile(file);
     writeMillis = file.writeMillis();
     return loadedEntries.isEmpty() ? null : loadedEntries.get((int) (index - file.firstIndex()));
+  }
+
+  /** Returns the extract that stands for the entry at {@code index}, or null. */
+  @Nullable ChunkExtract findExtract(long index) throws IOException {
+    HistoryArchive.ChunkFile file = findFile(index);
+    if (file == null) {
+      return null;
+    }
+    loadFile(file);
+    return loadedExtract;
+  }
+
+  private void loadFile(HistoryArchive.ChunkFile file) throws IOException {
+    if (!file.equals(loadedFile)) {
+      List<LogEntry> entries = archive.readEntriesOrExtract(file);
+      boolean isExtract = new HistoryChunk(entries, 0).isExtract();
+      loadedExtract = isExtract ? ChunkExtract.decode(entries.getFirst()) : null;
+      loadedEntries = isExtract ? List.of() : entries;
+      loadedFile = file;
+    }
   }
 
   /** See {@link dev.pawl.storage.GroupLog#findHistoryStarts}. */
@@ -176,6 +204,9 @@ public final class HistoryCursor {
     // A file may outlast the segments of later entries, so each part is checked, newest first.
     while (firstIndex > getNewestGapSuccessorIndex()) {
       HistoryArchive.ChunkFile file = getFiles().findFile(firstIndex - 1);
+      if (file != null && file.isExtract()) {
+        break;
+      }
       firstIndex = file != null ? file.firstIndex() : getWalPartStartIndex(firstIndex - 1);
       if (file == null && isDeletedFromWal(firstIndex)) {
         return findStartMillisOfDeletedPart(extracts);
@@ -215,7 +246,7 @@ public final class HistoryCursor {
   }
 
   /** Returns the first of the consecutive entries up to {@code index} that only the WAL has had. */
-  private long getWalPartStartIndex(long index) {
+  long getWalPartStartIndex(long index) {
     Map.Entry<Long, HistoryArchive.ChunkFile> floor =
         getFiles().filesByFirstIndex().floorEntry(index);
     return group.getState().getRangeStartIndexes().stream()
@@ -241,6 +272,10 @@ public final class HistoryCursor {
     HistoryGap damage = archive.getDamageCount() == 0 ? null : findNewestDamage(firstIndex);
     if (damage != null || firstIndex == 1) {
       return damage;
+    }
+    HistoryArchive.ChunkFile oldestFile = findFile(firstIndex);
+    if (oldestFile != null && oldestFile.isExtract()) {
+      return new HistoryGap(firstIndex, oldestFile.firstTerm());
     }
     try {
       LogEntry first = find(firstIndex);
@@ -300,20 +335,75 @@ public final class HistoryCursor {
   }
 
   /**
+   * Returns the {@link HistoryArchive.ChunkFile#successorSegment} of a chunk that fills {@code
+   * gap}. Only a chunk that joins the chain of files has one.
+   */
+  public long findSuccessorSegment(HistoryGap gap) throws IOException {
+    long index = gap.successorIndex();
+    HistoryArchive.ChunkFile replaced = findFile(index - 1);
+    if (index != getNewestGapSuccessorIndex()
+        && (replaced == null || replaced.key().successorIndex() != index)) {
+      return HistoryArchive.ChunkFile.NO_SEGMENT;
+    }
+    try {
+      return findFile(index) == null && walCursor.find(index) != null
+          ? walCursor.getSegmentNumber()
+          : 0;
+    } catch (DamagedDataException _) {
+      return 0;
+    }
+  }
+
+  /** See {@link dev.pawl.storage.GroupLog#exportHistory}. */
+  public HistoryChunk exportChunk(
+      HistoryGap gap,
+      int maxBytes,
+      ToLongFunction<LogEntry> getProposalMillis,
+      ExtractExporter exporter)
+      throws IOException {
+    long index = gap.successorIndex();
+    boolean hasLastEntry =
+        gap.lastTerm() > 0 && group.getState().hasEntry(index - 1, gap.lastTerm());
+    if (!hasLastEntry && !hasEntry(index, gap.successorTerm())) {
+      return HistoryChunk.EMPTY;
+    }
+    HistoryChunk chunk = readChunk(index, hasLastEntry, maxBytes, getProposalMillis);
+    if (!chunk.entries().isEmpty()) {
+      return chunk;
+    }
+    HistoryArchive.ChunkFile file = findFile(index - 1);
+    ChunkExtract extract = findExtract(index - 1);
+    if (file != null && extract != null) {
+      return new HistoryChunk(
+          List.of(extract.takeNewest(index, maxBytes).encode()), file.writeMillis());
+    } else if (!isInWalPart(index - 1)) {
+      return HistoryChunk.EMPTY;
+    }
+    long startIndex = getWalPartStartIndex(index - 1);
+    return exporter.exportChunk(
+        group, startIndex, index, findFile(startIndex - 1), maxBytes, getProposalMillis);
+  }
+
+  /** Returns whether that entry is in the history, or was before its segment was deleted. */
+  private boolean hasEntry(long index, long term) throws IOException {
+    LogEntry entry = find(index);
+    if (entry != null) {
+      return entry.term() == term;
+    }
+    ChunkExtract extract = findExtract(index);
+    return extract != null
+        ? extract.getTerm(index) == term
+        : isInWalPart(index) && group.getState().hasEntry(index, term);
+  }
+
+  /**
    * A chunk expires with its oldest entry, so it holds only entries of about the same age. It ends
    * before a damaged entry, unless that is its first.
    */
-  public HistoryChunk readChunk(
-      HistoryGap gap, int maxBytes, ToLongFunction<LogEntry> getProposalMillis) throws IOException {
-    long index = gap.successorIndex();
-    LogEntry successor = find(index);
-    boolean hasLastEntry =
-        gap.lastTerm() > 0 && group.getState().hasEntry(index - 1, gap.lastTerm());
-    if (!hasLastEntry && (successor == null || successor.term() != gap.successorTerm())) {
-      return HistoryChunk.EMPTY;
-    }
+  private HistoryChunk readChunk(
+      long index, boolean hasLastEntry, int maxBytes, ToLongFunction<LogEntry> getProposalMillis)
+      throws IOException {
     List<LogEntry> entries = new ArrayList<>();
-    long spanMillis = archive.getMaxSegmentSpanMillis();
     long oldestMillis = Long.MAX_VALUE;
     long minMillis = Long.MIN_VALUE;
     try {
@@ -328,7 +418,7 @@ public final class HistoryCursor {
           break;
         }
         long entryMillis =
-            Math.min(writeMillis - spanMillis, getProposalMillis.applyAsLong(entry)) + spanMillis;
+            archive.limitWriteMillis(writeMillis, getProposalMillis.applyAsLong(entry));
         if (entryMillis < minMillis) {
           break;
         } else if (entries.isEmpty()) {

@@ -5,9 +5,11 @@ import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.HistorySplitter;
+import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.wal.reader.ExtractFiles.ExtractFile;
 import dev.pawl.storage.wal.segments.BackdateMarkers;
 import dev.pawl.storage.wal.segments.OwnerUsage;
+import dev.pawl.storage.wal.segments.SegmentFormat;
 import dev.pawl.storage.wal.segments.Segments;
 import dev.pawl.storage.wal.segments.WalDirectory;
 import java.io.IOException;
@@ -18,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
  * section, so any file may be deleted at any time. Only the reclaimer changes this object.
  *
  * <pre>
- * manifest  first segment that is not extracted | for each chain: owner | last file | start time 8
+ * manifest  first segment that is not extracted | start segment | count | for each: owner | its
+ *           start segment | for each chain: owner | last file | start time 8
  * </pre>
  */
 public final class HistoryExtracts {
@@ -48,6 +50,31 @@ public final class HistoryExtracts {
    */
   record Chain(long lastFileId, long startMillis) {}
 
+  /**
+   * The chains, and what they prove for an owner that has no part in some segments.
+   *
+   * @param startNumber no part was dropped from this segment on, except those of the listed owners
+   */
+  record Coverage(
+      Map<Integer, Chain> chainsByOwnerId,
+      long startNumber,
+      Map<Integer, Long> startNumbersByOwnerId) {
+    long getStartNumber(int ownerId) {
+      return startNumbersByOwnerId.getOrDefault(ownerId, startNumber);
+    }
+
+    /** Records that those owners, or all if null, lose their parts of segment {@code number}. */
+    Coverage withLoss(Map<Integer, Chain> chains, long number, @Nullable Set<Integer> ownerIds) {
+      long nextStartNumber = ownerIds == null ? Math.max(startNumber, number + 1) : startNumber;
+      Map<Integer, Long> startNumbers = new TreeMap<>(startNumbersByOwnerId);
+      if (ownerIds != null) {
+        ownerIds.forEach(ownerId -> startNumbers.merge(ownerId, number + 1, Math::max));
+      }
+      startNumbers.values().removeIf(ownerStartNumber -> ownerStartNumber <= nextStartNumber);
+      return new Coverage(chains, nextStartNumber, startNumbers);
+    }
+  }
+
   private final WalDirectory directory;
   private final Segments segments;
   private final BackdateMarkers backdateMarkers;
@@ -56,7 +83,7 @@ public final class HistoryExtracts {
   private final Path manifestPath;
   private final long budgetBytes;
   private final Clock clock;
-  private volatile Map<Integer, Chain> chainsByOwnerId = Map.of();
+  private volatile Coverage coverage = new Coverage(Map.of(), 0, Map.of());
 
   /** The segment up to which the chains reach. */
   private long endNumber;
@@ -88,21 +115,31 @@ public final class HistoryExtracts {
   public void loadFiles() throws IOException {
     files.loadFiles();
     Map<Integer, Chain> chains = new TreeMap<>();
+    Map<Integer, Long> startNumbers = new TreeMap<>();
+    long startNumber = 0;
     try {
       WireReader reader = files.readContent(manifestPath, ExtractSection.NO_FILE);
       hasManifest = reader != null;
-      endNumber = reader == null ? 0 : reader.readVarint();
-      while (reader != null && reader.hasRemaining()) {
-        chains.put(reader.readCount(), new Chain(reader.readVarint(), reader.readLong()));
+      if (reader != null) {
+        endNumber = reader.readVarint();
+        startNumber = reader.readVarint();
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+          startNumbers.put(reader.readCount(), reader.readVarint());
+        }
+        while (reader.hasRemaining()) {
+          chains.put(reader.readCount(), new Chain(reader.readVarint(), reader.readLong()));
+        }
       }
     } catch (IOException damage) {
       LOGGER.warn("Discarding the extracts of history: {}", damage.getMessage());
     }
     boolean isCurrent =
         endNumber >= segments.getFirstNumber() && endNumber <= segments.getActiveNumber();
-    if (isCurrent) {
-      chainsByOwnerId = chains;
-    } else if (!chains.isEmpty()) {
+    coverage =
+        isCurrent
+            ? new Coverage(chains, startNumber, startNumbers)
+            : new Coverage(Map.of(), segments.getFirstNumber(), Map.of());
+    if (!isCurrent && (!chains.isEmpty() || endNumber > segments.getActiveNumber())) {
       // The numbers of lost segments are used again, which would make this manifest current.
       directory.files().delete(manifestPath);
       directory.sync();
@@ -165,7 +202,59 @@ public final class HistoryExtracts {
 
   /** The result covers all segments that were removed before the call. */
   @Nullable Chain findChain(int ownerId) {
-    return chainsByOwnerId.get(ownerId);
+    return coverage.chainsByOwnerId.get(ownerId);
+  }
+
+  /** The result covers all segments that were removed before the call. */
+  Coverage getCoverage() {
+    return coverage;
+  }
+
+  /** Returns whether a chain that continues at {@code fileId} has nothing from that segment on. */
+  static boolean precedesSegment(long fileId, long number) {
+    return fileId == ExtractSection.NO_FILE || SegmentFormat.getSegmentNumber(fileId) < number;
+  }
+
+  /** Returns the time from which a file expires, or 0 if it is deleted. */
+  long findWriteMillis(long fileId) {
+    ExtractFile file = files.findFile(fileId);
+    return file == null
+        ? 0
+        : backdateMarkers.limitWriteMillis(file.getSegmentNumber(), file.writeMillis());
+  }
+
+  /** Returns whether files that release 0.2.0 would not know may be written. */
+  boolean isEnabled() {
+    return usage.findSplitter() != null;
+  }
+
+  /** Returns the light owners' parts of {@code entries}, or null if they cannot be kept. */
+  @Nullable ChunkExtract splitEntries(int groupId, List<LogEntry> entries) {
+    HistorySplitter splitter = usage.findSplitter();
+    if (splitter == null || budgetBytes == 0 || entries.isEmpty()) {
+      return null;
+    }
+    try {
+      Set<Integer> heavyOwnerIds = usage.selectOwners(segments.getFirstNumber()).heavyOwnerIds();
+      return ChunkExtract.split(groupId, entries, splitter, heavyOwnerIds);
+    } catch (MalformedDataException error) {
+      LOGGER.warn("Cannot extract copied history of group {}: {}", groupId, error.toString());
+      return null;
+    }
+  }
+
+  long getBudgetBytes() {
+    return budgetBytes;
+  }
+
+  /** Returns the size at which a compaction ends. */
+  long getCompactedBytes() {
+    return budgetBytes - budgetBytes / 4;
+  }
+
+  /** Returns what a compaction leaves to each of {@code ownerCount} owners. */
+  long getKeptBytes(int ownerCount) {
+    return budgetBytes / 2 / Math.max(1, ownerCount);
   }
 
   @Nullable ExtractSection findSection(long fileId, int ownerId) throws IOException {
@@ -179,38 +268,43 @@ public final class HistoryExtracts {
    * Call it before each segment is removed. Unless {@code keepsLightOwners}, all chains end.
    *
    * @param writeMillis the time from which the segment expires
+   * @param hasCopiedFiles whether the {@link HistoryArchive} has files, which need the manifest
    */
-  public void extractSegment(long number, long writeMillis, boolean keepsLightOwners)
+  public void extractSegment(
+      long number, long writeMillis, boolean keepsLightOwners, boolean hasCopiedFiles)
       throws IOException {
     if (number < endNumber) {
       return;
     }
-    Map<Integer, Chain> chains = new TreeMap<>(chainsByOwnerId);
-    if (!keepsLightOwners || budgetBytes == 0 || !tryExtendChains(number, writeMillis, chains)) {
-      chains.clear();
-    }
-    boolean hadChains = !chainsByOwnerId.isEmpty();
-    chainsByOwnerId = chains;
+    Map<Integer, Chain> chains = new TreeMap<>(coverage.chainsByOwnerId);
+    boolean hadChains = !chains.isEmpty();
+    OwnerUsage.Selection selection = usage.selectOwners(number);
+    coverage =
+        keepsLightOwners
+                && budgetBytes > 0
+                && tryExtendChains(number, writeMillis, selection, chains)
+            ? coverage.withLoss(chains, number, selection.heavyOwnerIds())
+            : coverage.withLoss(Map.of(), number, null);
     endNumber = number + 1;
     removedMillis = writeMillis;
-    if (!chains.isEmpty() || hadChains) {
+    if (hadChains || !coverage.chainsByOwnerId.isEmpty() || (hasCopiedFiles && isEnabled())) {
       writeManifest();
     }
   }
 
   /** Call it once the segments are deleted, whose excess was computed with these files. */
   public void deleteFilesIfUnreachable() throws IOException {
-    if (chainsByOwnerId.isEmpty()) {
+    if (coverage.chainsByOwnerId.isEmpty()) {
       deleteFiles(_ -> true);
     }
   }
 
-  private boolean tryExtendChains(long number, long writeMillis, Map<Integer, Chain> chains) {
+  private boolean tryExtendChains(
+      long number, long writeMillis, OwnerUsage.Selection selection, Map<Integer, Chain> chains) {
     HistorySplitter splitter = usage.findSplitter();
     if (splitter == null) {
       return false;
     }
-    OwnerUsage.Selection selection = usage.selectOwners(number);
     chains.keySet().removeAll(selection.heavyOwnerIds());
     try {
       return !selection.mayHaveLightOwners()
@@ -232,7 +326,7 @@ public final class HistoryExtracts {
   public void deleteThroughLast(Predicate<ExtractFile> filter) throws IOException {
     ExtractFile last = files.getFiles().reversed().stream().filter(filter).findFirst().orElse(null);
     if (last != null) {
-      startChainsAfter(last, _ -> true);
+      startChainsAfter(last, null);
       deleteFiles(file -> file.id() <= last.id());
     }
   }
@@ -250,14 +344,14 @@ public final class HistoryExtracts {
       if (isStopped.getAsBoolean()) {
         return;
       }
-      chargeSections(file, readIntactSections(file), bytesByOwnerId, 1);
+      chargeSections(file, readIntactSections(file.id()), bytesByOwnerId, 1);
     }
-    long keptBytes = budgetBytes / 2 / Math.max(1, bytesByOwnerId.size());
+    long keptBytes = getKeptBytes(bytesByOwnerId.size());
     for (ExtractFile file : files.getFiles()) {
-      if (files.getSizeBytes() <= budgetBytes - budgetBytes / 4 || isStopped.getAsBoolean()) {
+      if (files.getSizeBytes() <= getCompactedBytes() || isStopped.getAsBoolean()) {
         return;
       }
-      List<ExtractSection> sections = readIntactSections(file);
+      List<ExtractSection> sections = readIntactSections(file.id());
       Set<Integer> droppedIds =
           sections.stream()
               .map(ExtractSection::ownerId)
@@ -267,7 +361,7 @@ public final class HistoryExtracts {
         chargeSections(file, sections, bytesByOwnerId, -1);
         List<ExtractSection> kept =
             sections.stream().filter(it -> !droppedIds.contains(it.ownerId())).toList();
-        startChainsAfter(file, droppedIds::contains);
+        startChainsAfter(file, droppedIds);
         if (kept.isEmpty()) {
           files.deleteFile(file);
         } else if (files.tryWriteSections(file.id(), file.writeMillis(), kept)) {
@@ -281,20 +375,24 @@ public final class HistoryExtracts {
     }
   }
 
-  /** Call it before {@code file} changes, so that no chain claims more than it has. */
-  private void startChainsAfter(ExtractFile file, IntPredicate ownerFilter) throws IOException {
+  /**
+   * Call it before {@code file} changes, so that no chain of {@code ownerIds}, or of any owner if
+   * null, claims more than it has.
+   */
+  private void startChainsAfter(ExtractFile file, @Nullable Set<Integer> ownerIds)
+      throws IOException {
     long endMillis = findLatestWriteMillis(file.getSegmentNumber(), file.writeMillis());
     Map<Integer, Chain> chains = new TreeMap<>();
-    chainsByOwnerId.forEach(
+    coverage.chainsByOwnerId.forEach(
         (ownerId, chain) -> {
-          if (!ownerFilter.test(ownerId)) {
+          if (ownerIds != null && !ownerIds.contains(ownerId)) {
             chains.put(ownerId, chain);
           } else if (chain.lastFileId > file.id()) {
             long startMillis = Math.max(chain.startMillis, endMillis);
             chains.put(ownerId, new Chain(chain.lastFileId, startMillis));
           }
         });
-    chainsByOwnerId = chains;
+    coverage = coverage.withLoss(chains, file.getSegmentNumber(), ownerIds);
     writeManifest();
   }
 
@@ -312,9 +410,9 @@ public final class HistoryExtracts {
   }
 
   /** Only replays depend on an extract, so one that cannot be read must not stop the node. */
-  private List<ExtractSection> readIntactSections(ExtractFile file) {
+  List<ExtractSection> readIntactSections(long fileId) {
     try {
-      return files.readSections(file.id());
+      return files.readSections(fileId);
     } catch (IOException error) {
       LOGGER.warn("Cannot read an extract of history: {}", error.toString());
       return List.of();
@@ -331,8 +429,11 @@ public final class HistoryExtracts {
 
   /** If it does not fit, the old one becomes outdated when the next segment is deleted. */
   private void writeManifest() throws IOException {
-    WireWriter writer = new WireWriter().writeVarint(endNumber);
-    chainsByOwnerId.forEach(
+    WireWriter writer = new WireWriter().writeVarint(endNumber).writeVarint(coverage.startNumber);
+    writer.writeVarint(coverage.startNumbersByOwnerId.size());
+    coverage.startNumbersByOwnerId.forEach(
+        (id, number) -> writer.writeVarint(id).writeVarint(number));
+    coverage.chainsByOwnerId.forEach(
         (ownerId, chain) ->
             writer.writeVarint(ownerId).writeVarint(chain.lastFileId).writeLong(chain.startMillis));
     directory.sync();

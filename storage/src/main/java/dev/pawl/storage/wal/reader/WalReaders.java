@@ -45,6 +45,7 @@ public final class WalReaders implements AutoCloseable {
   private final Segments segments;
   private final HistoryArchive archive;
   private final HistoryExtracts extracts;
+  private final ExtractExporter exporter;
   private final long walId;
   private final BackgroundTasks tasks;
   private volatile boolean closed;
@@ -61,6 +62,7 @@ public final class WalReaders implements AutoCloseable {
     this.segments = segments;
     this.archive = archive;
     this.extracts = extracts;
+    exporter = new ExtractExporter(extracts, archive);
     this.walId = walId;
     tasks = context.tasks();
     logThreads = context.threads().createPool("wal-reader", 4);
@@ -143,12 +145,19 @@ public final class WalReaders implements AutoCloseable {
   }
 
   public void importHistory(
-      HistoryArchive.Key key, HistoryChunk chunk, Consumer<ImportResult> callback) {
-    submit(historyThreads, () -> callback.accept(archive.addChunk(key, chunk)));
+      HistoryArchive.Key key,
+      HistoryChunk chunk,
+      long successorSegment,
+      Consumer<ImportResult> callback) {
+    submit(historyThreads, () -> callback.accept(archive.addChunk(key, chunk, successorSegment)));
   }
 
   public HistoryExtracts getExtracts() {
     return extracts;
+  }
+
+  public ExtractExporter getExporter() {
+    return exporter;
   }
 
   public HistoryArchive getArchive() {

@@ -6,6 +6,8 @@ import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * One group's log without its payloads. The group's loop and the writer thread each apply the same
@@ -152,6 +154,15 @@ public final class LogState {
 
   public long getTerm(long index) {
     return index == baseIndex ? baseTerm : runs.get(findRun(index)).term;
+  }
+
+  /** Returns where each term starts among those entries, which are in one range. */
+  public NavigableMap<Long, Long> getTermsByFirstIndex(long firstIndex, long endIndex) {
+    NavigableMap<Long, Long> terms = new TreeMap<>();
+    for (Run run : runs.subList(findRun(firstIndex), findRun(endIndex - 1) + 1)) {
+      terms.put(Math.max(firstIndex, run.firstIndex), run.term);
+    }
+    return terms;
   }
 
   /** Returns the term of the snapshot that ends just before {@code index}, or 0 if unknown. */

@@ -7,6 +7,7 @@ import dev.pawl.storage.disk.ExpiryClock;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.wal.reader.ArchiveReclaimer;
 import dev.pawl.storage.wal.reader.HistoryArchive;
 import dev.pawl.storage.wal.reader.HistoryExtracts;
 import dev.pawl.storage.wal.segments.BackdateMarkers;
@@ -26,6 +27,7 @@ public final class SegmentReclaimer {
   private final BackdateMarkers backdateMarkers;
   private final FutureSegments futureSegments;
   private final HistoryArchive archive;
+  private final ArchiveReclaimer archiveReclaimer;
   private final HistoryExtracts extracts;
   private final SparePool spares;
   private final SegmentTrimmer trimmer;
@@ -59,6 +61,7 @@ public final class SegmentReclaimer {
     this.backdateMarkers = backdateMarkers;
     futureSegments = new FutureSegments(segments, config.historyAge(), context.clock());
     this.archive = archive;
+    archiveReclaimer = new ArchiveReclaimer(archive, extracts, context.volume());
     this.extracts = extracts;
     this.spares = spares;
     this.volume = context.volume();
@@ -112,7 +115,10 @@ public final class SegmentReclaimer {
       futureSegments.backdateIfConfirmed();
     }
 
-    archive.removeExpiredFiles();
+    long deadlineNanos = clock.getMonotonicNanos() + INTERVAL.toNanos();
+    if (!archiveReclaimer.removeExpiredFiles(() -> clock.getMonotonicNanos() > deadlineNanos)) {
+      wakeUp();
+    }
     long sizeBytes =
         segments.getSealedSizeBytes() + archive.getSizeBytes() + extracts.getSizeBytes();
     long firstByAge =
@@ -155,7 +161,8 @@ public final class SegmentReclaimer {
         break;
       }
       long writeMillis = Math.min(segments.getLastWriteMillis(firstNumber), clock.getEpochMillis());
-      extracts.extractSegment(firstNumber, writeMillis, keepsLightOwners);
+      extracts.extractSegment(
+          firstNumber, writeMillis, keepsLightOwners, archive.getSizeBytes() > 0);
       segments.removeFirst();
     }
     if (firstNumber > oldFirstNumber) {
@@ -188,6 +195,7 @@ public final class SegmentReclaimer {
                     <= cutoffMillis);
     extracts.deleteFilesIfUnreachable();
     extracts.compactIfOverBudget(() -> stopped);
+    archiveReclaimer.compactIfOverBudget(() -> stopped);
   }
 
   private long findFirstAfterFreeing(long bytes) {

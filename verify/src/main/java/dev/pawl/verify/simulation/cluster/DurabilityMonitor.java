@@ -118,7 +118,9 @@ public final class DurabilityMonitor {
         }
       }
       return new MonitoredLog(
-          log, entry -> recordAppend(groupId, entry), history::onHistoryExpired);
+          log,
+          entry -> recordAppend(groupId, entry, log.getTerm(entry.index() - 1)),
+          history::onHistoryExpired);
     }
 
     @Override
@@ -140,9 +142,9 @@ public final class DurabilityMonitor {
       };
     }
 
-    private void recordAppend(int groupId, LogEntry entry) {
+    private void recordAppend(int groupId, LogEntry entry, long previousTerm) {
       history.onAppend(groupId, entry);
-      tenantHistory.onAppend(groupId, entry);
+      tenantHistory.onAppend(groupId, entry, previousTerm);
       List<Copies> entryCopies =
           copiesByEntry.computeIfAbsent(
               new EntryId(groupId, entry.index(), entry.term()), _ -> findCopies(entry.payload()));

@@ -23,7 +23,8 @@ final class RetentionMonitor {
   private static final String SEGMENT_SUFFIX = ".wal";
   private static final String CHUNK_SUFFIX = ".history";
   private static final String EXTRACT_SUFFIX = ".extract";
-  private static final Pattern CHUNK_NAME = Pattern.compile("(?:\\d+-){6}(\\d+)\\.history");
+  private static final Pattern CHUNK_NAME =
+      Pattern.compile("(?:\\d+-){6}(\\d+)(?:-(\\d+))?\\.history");
   private static final Pattern QUARANTINED_PATH = Pattern.compile("damaged-\\d+/[^/]+");
   private static final Pattern BACKDATE_MARKER_NAME = Pattern.compile("backdate-(\\d+)-(-?\\d+)");
 
@@ -92,7 +93,9 @@ final class RetentionMonitor {
   boolean mayHaveExpiredHistory() {
     List<Path> files = machine.getDisk().listFiles(WAL_DIRECTORY);
     long sizeBytes = sumBytes(filterBySuffix(files, SEGMENT_SUFFIX)) + sumOtherHistoryBytes(files);
+    // A chunk that exceeds the budget is stored as an extract.
     return machine.getDisk().hasLackedSpace()
+        || !filterBySuffix(files, EXTRACT_SUFFIX).isEmpty()
         || exceedsBudget(sizeBytes, getMaxAgeMillis(startMillis));
   }
 

@@ -12,6 +12,7 @@ import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,10 @@ public final class TenantHistoryMonitor {
 
   private final Map<Integer, Set<Integer>> moduleIdsByTenantId = new TreeMap<>();
   private final Map<EntryId, Map<Integer, Integer>> hashesByTenantByEntry = new LinkedHashMap<>();
+  private final Map<EntryId, Long> previousTermsByEntry = new HashMap<>();
 
-  void onAppend(int groupId, LogEntry entry) {
+  void onAppend(int groupId, LogEntry entry, long previousTerm) {
+    previousTermsByEntry.put(new EntryId(groupId, entry.index(), entry.term()), previousTerm);
     if (groupId != Routing.CATALOG_GROUP && entry.isCommand()) {
       hashesByTenantByEntry.computeIfAbsent(
           new EntryId(groupId, entry.index(), entry.term()), _ -> hashTenants(entry));
@@ -97,6 +100,7 @@ public final class TenantHistoryMonitor {
   /** Reads one tenant's history of one replica, and runs {@code onDone} once it is checked. */
   public void checkHistory(int nodeId, int groupId, int tenantId, GroupLog log, Runnable onDone) {
     long lastIndex = log.getLastIndex();
+    Set<EntryId> entryIds = findAncestors(new EntryId(groupId, lastIndex, log.getTerm(lastIndex)));
     Reader reader = new Reader(tenantId);
     String subject = "tenant %d in group %d on node %d".formatted(tenantId, groupId, nodeId);
     log.readHistory(
@@ -106,15 +110,26 @@ public final class TenantHistoryMonitor {
             log.findHistoryStarts(
                 _ -> Long.MAX_VALUE,
                 starts -> {
-                  compareEntries(subject, groupId, lastIndex, log, reader, starts);
+                  compareEntries(subject, groupId, lastIndex, entryIds, log, reader, starts);
                   onDone.run();
                 }));
+  }
+
+  /** Returns {@code last} and all entries before it, wherever the replica has got them from. */
+  private Set<EntryId> findAncestors(EntryId last) {
+    Set<EntryId> ids = new HashSet<>();
+    for (EntryId id = last; previousTermsByEntry.containsKey(id); ) {
+      ids.add(id);
+      id = new EntryId(id.groupId, id.index - 1, previousTermsByEntry.getOrDefault(id, 0L));
+    }
+    return ids;
   }
 
   private void compareEntries(
       String subject,
       int groupId,
       long lastIndex,
+      Set<EntryId> entryIds,
       GroupLog log,
       Reader reader,
       IntToLongFunction starts) {
@@ -135,7 +150,7 @@ public final class TenantHistoryMonitor {
                 "the history of %s has other events than %s",
                 subject,
                 id);
-          } else if (expectedHash != 0 && log.hasEntry(id.index, id.term)) {
+          } else if (expectedHash != 0 && entryIds.contains(id)) {
             Invariant.REPLAY_MATCHES.require(
                 reader.entriesByIndex.floorKey(id.index) == null,
                 "the history of %s skips %s",
