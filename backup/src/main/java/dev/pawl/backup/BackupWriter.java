@@ -67,13 +67,14 @@ final class BackupWriter {
       CatalogBackup catalog =
           CutCatalog.joinCatalogs(
               earlierCatalog, cluster.callCatalog(new ExportCatalog()), binariesBySha256.keySet());
+      CutCatalog.requirePartitions(catalog, cut.listPartitions().size());
       progress.startPhase("copying", 0);
       List<StoredObject> binaries = workers.mapAll(listBinaryHashes(catalog), this::copyBinary);
       binaries.forEach(binary -> progress.addBytes(binary.sizeBytes()));
       Consumer<byte[]> itemCheck = CutCatalog.createItemCheck(earlierCatalog, catalog);
       List<StoredObject> indexes =
           workers.mapAll(
-              cluster.listPartitions(), partition -> copyPartition(cut, partition, itemCheck));
+              cut.listPartitions(), partition -> copyPartition(cut, partition, itemCheck));
       return upload.writeManifest(
           new Manifest(
               createdAtMillis,

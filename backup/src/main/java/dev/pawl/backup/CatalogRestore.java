@@ -27,18 +27,22 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.StreamBinding;
 import dev.pawl.protocol.values.ConnectorBinding.UsedName;
+import dev.pawl.protocol.values.SliceMap;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -65,6 +69,11 @@ final class CatalogRestore {
   private final Set<String> tenantNames;
   private final IdMapping ids = new IdMapping(new HashMap<>(), new HashMap<>(), new HashMap<>());
   private int firstTenantId;
+  private final int partitionCount;
+
+  /** The slices of the restored streams, by their ids in the backup. */
+  private final Map<Integer, SliceMap> slicesByStreamId = new HashMap<>();
+
   private Quotas clusterDefaults = Quotas.DEFAULT;
 
   /** Whether to restore default quotas, and cluster-wide subscriptions and tokens. */
@@ -86,6 +95,7 @@ final class CatalogRestore {
     this.manifest = manifest;
     this.tenants = tenants;
     catalog = manifest.catalog();
+    partitionCount = cluster.getPartitionCount();
     tenantNames = tenants.stream().map(SavedTenant::name).collect(Collectors.toSet());
   }
 
@@ -220,13 +230,47 @@ final class CatalogRestore {
     restoreStreams(streams, scan);
     restoreBindings(streams);
     // Every id of the restore has an origin, so the cluster's own hash key is never used.
-    return new ItemTranslator(
-        scan,
-        ids,
-        streams,
-        manifest.indexes().size(),
-        new Partitioner(0, 0, cluster.getPartitionCount(), origins),
-        canKeepOutputIds(origins));
+    Partitioner partitioner = new Partitioner(0, 0, partitionCount, origins);
+    Map<Integer, ItemTranslator.Placement> placements = new HashMap<>();
+    for (StreamDefinition stream : streams) {
+      placements.put(
+          stream.id(),
+          new ItemTranslator.Placement(
+              catalog.partitioner().getSlices(stream),
+              new StreamRouting(
+                  partitioner,
+                  requireNonNull(ids.streamIds().get(stream.id())),
+                  requireNonNull(slicesByStreamId.get(stream.id())))));
+    }
+    return new ItemTranslator(scan, ids, placements, listPartitions(), canKeepOutputIds(origins));
+  }
+
+  /** Returns the partitions of the restored streams, or one for the totals if there is none. */
+  List<Integer> listPartitions() {
+    BitSet partitions = new BitSet();
+    slicesByStreamId.values().forEach(slices -> partitions.or(slices.toPartitionSet()));
+    return partitions.isEmpty() ? List.of(1) : partitions.stream().boxed().toList();
+  }
+
+  /**
+   * A stream keeps the count of its slices, unless it was in every partition, or no longer fits.
+   */
+  private int planSliceCount(StreamDefinition stream) {
+    SliceMap stored = stream.storedSlices();
+    return stored == null
+            || stored.countSlices() == manifest.indexes().size()
+            || requireNonNull(targetCatalog).clusterVersion() < ClusterFeature.SLICES.getVersion()
+        ? partitionCount
+        : Math.min(stored.countSlices(), partitionCount);
+  }
+
+  /** Returns the counts of equal ranges under which a stream's marks become filters. */
+  private List<Integer> listFilterCounts(StreamDefinition stream) {
+    int sliceCount = planSliceCount(stream);
+    return catalog.partitioner().getSlices(stream).runs().stream()
+        .map(SliceMap.Run::rangeCount)
+        .filter(rangeCount -> rangeCount != sliceCount)
+        .toList();
   }
 
   /** Returns whether the cluster has refused this restore, and discarded all that it created. */
@@ -274,15 +318,17 @@ final class CatalogRestore {
         new StreamOrigin(0, 0, 0, source.hashKey0(), source.hashKey1(), List.of());
     List<StreamOrigin> origins = new ArrayList<>();
     StreamOrigin lastBase = null;
+    Map<Integer, List<Integer>> filterCountsByStreamId =
+        listStreams().stream()
+            .collect(Collectors.toMap(StreamDefinition::id, this::listFilterCounts));
     for (int streamId : streamIds) {
       StreamOrigin base = requireNonNullElse(source.findOrigin(streamId), unrestored);
       boolean extendsLast =
           base.equals(lastBase) && streamId - origins.getLast().lastStreamId() <= MAX_ID_GAP;
-      int firstStreamId = extendsLast ? origins.removeLast().firstStreamId() : streamId;
-      Set<Integer> partitionCounts = new LinkedHashSet<>(base.earlierPartitionCounts());
-      if (source.partitionCount() != cluster.getPartitionCount()) {
-        partitionCounts.add(source.partitionCount());
-      }
+      StreamOrigin extended = extendsLast ? origins.removeLast() : base;
+      int firstStreamId = extendsLast ? extended.firstStreamId() : streamId;
+      Set<Integer> partitionCounts = new LinkedHashSet<>(extended.earlierPartitionCounts());
+      partitionCounts.addAll(filterCountsByStreamId.getOrDefault(streamId, List.of()));
       origins.add(
           new StreamOrigin(
               firstStreamId,
@@ -329,7 +375,15 @@ final class CatalogRestore {
                 + (seenHashes.addAll(stream.listBinaryHashes()) ? NEW_CODE_COST_BYTES : 0);
     for (List<StreamDefinition> part : splitList(streams, measureCost)) {
       List<StreamDefinition> moved = part.stream().map(stream -> moveStream(stream, scan)).toList();
-      Iterator<Integer> moduleIds = restoreObjects(List.of(), moved, List.of()).ids().iterator();
+      ModuleIds restored = restoreObjects(List.of(), moved, List.of());
+      for (int index = 0; index < part.size(); index++) {
+        slicesByStreamId.put(
+            part.get(index).id(),
+            restored.slices().isEmpty()
+                ? SliceMap.ofAllPartitions(partitionCount)
+                : restored.slices().get(index));
+      }
+      Iterator<Integer> moduleIds = restored.ids().iterator();
       part.forEach(
           stream ->
               stream
@@ -388,7 +442,8 @@ final class CatalogRestore {
             lacksClusterSubscription && stream.subscriptions().isEmpty()
                 ? List.of(new Subscription(0, Subscription.DEFAULT_NAME))
                 : stream.subscriptions())
-        .withHoldAfterLoss(stream.isHeldAfterLoss());
+        .withHoldAfterLoss(stream.isHeldAfterLoss())
+        .withSlices(SliceMap.ofAllPartitions(planSliceCount(stream)));
   }
 
   private ModuleIds restoreObjects(

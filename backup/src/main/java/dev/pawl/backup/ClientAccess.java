@@ -37,7 +37,7 @@ record ClientAccess(PawlClient client) implements ClusterAccess {
 
   @Override
   public int getPartitionCount() {
-    return client.getRouting().partitioner().partitionCount();
+    return client.refreshRouting().getPartitionCount();
   }
 
   @Override

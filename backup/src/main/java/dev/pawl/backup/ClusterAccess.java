@@ -39,6 +39,7 @@ public interface ClusterAccess {
   /** Runs {@code task}, which must not block, repeatedly until the returned action is run. */
   Runnable repeatTask(Duration interval, Runnable task);
 
+  /** Returns the present count, which may rise between two calls. */
   int getPartitionCount();
 
   long getEpochMillis();
@@ -72,7 +73,12 @@ public interface ClusterAccess {
 
   /** Sends a request to every partition at once. Index 0 of the result is from partition 1. */
   default <R extends Record> List<R> callPartitions(PartitionRequest<R> request) {
-    return awaitAll(listPartitions().stream().map(partition -> call(partition, request)).toList());
+    return callPartitions(listPartitions(), request);
+  }
+
+  default <R extends Record> List<R> callPartitions(
+      List<Integer> partitions, PartitionRequest<R> request) {
+    return awaitAll(partitions.stream().map(partition -> call(partition, request)).toList());
   }
 
   /** Waits until every call has ended, also if one fails. */

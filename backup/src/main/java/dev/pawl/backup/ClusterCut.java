@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One cut of each partition, which the cluster holds until this is closed. All are taken while
@@ -36,20 +37,26 @@ final class ClusterCut implements AutoCloseable {
   }
 
   static ClusterCut take(ClusterAccess cluster, long id) {
+    List<Integer> partitions = cluster.listPartitions();
     List<CutHolder> holders;
     try {
-      List<Pause> pauses = cluster.callPartitions(new PauseForwarding(id));
+      List<Pause> pauses = cluster.callPartitions(partitions, new PauseForwarding(id));
       holders =
           cluster.awaitAll(
-              cluster.listPartitions().stream()
+              partitions.stream()
                   .map(
                       partition ->
                           cluster.call(partition, new TakeCut(id, pauses.get(partition - 1))))
                   .toList());
     } finally {
-      cluster.callPartitions(new ResumeForwarding(id));
+      cluster.callPartitions(partitions, new ResumeForwarding(id));
     }
     return new ClusterCut(cluster, id, holders);
+  }
+
+  /** Returns the partitions that the cluster had when the cut began. */
+  List<Integer> listPartitions() {
+    return IntStream.rangeClosed(1, holders.size()).boxed().toList();
   }
 
   long getUnusedEpoch() {
@@ -75,7 +82,7 @@ final class ClusterCut implements AutoCloseable {
 
   /** A lost renewal fails a later read, and a cut whose release is lost expires. */
   private void holdCuts(boolean isNeeded) {
-    for (int partition : cluster.listPartitions()) {
+    for (int partition : listPartitions()) {
       var _ = callHolder(partition, new HoldCut(id, isNeeded));
     }
   }

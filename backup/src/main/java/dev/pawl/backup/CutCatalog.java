@@ -67,6 +67,15 @@ final class CutCatalog {
     };
   }
 
+  /** Throws if a stream has a slice in a partition that was added after the cut began. */
+  static void requirePartitions(CatalogBackup catalog, int partitionCount) {
+    for (StreamDefinition stream : catalog.streams()) {
+      if (catalog.partitioner().getSlices(stream).getHighestPartition() > partitionCount) {
+        throw createInterruption(stream, "was created in an added partition");
+      }
+    }
+  }
+
   private static StreamDefinition joinStreams(
       StreamDefinition earlier, StreamDefinition later, Set<String> copiedHashes) {
     List<ModuleDefinition> modules = new ArrayList<>();
@@ -92,7 +101,8 @@ final class CutCatalog {
         modules,
         later.subscriptions(),
         later.isRestored(),
-        later.isHeldAfterLoss());
+        later.isHeldAfterLoss(),
+        later.storedSlices());
   }
 
   private static List<Version> joinVersions(

@@ -10,13 +10,12 @@ import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedMark;
 import dev.pawl.protocol.BackupItem.SavedSequences;
 import dev.pawl.protocol.BackupItem.SavedTotals;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.routing.StreamRouting;
+import dev.pawl.protocol.values.SliceMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 
 /** Gives the items of a backup the ids and the partitions of the cluster that restores them. */
 final class ItemTranslator {
@@ -26,47 +25,59 @@ final class ItemTranslator {
    */
   private static final int EARLIER_MODULE_ID = 1;
 
+  /** A stream's slices in the backup, and its routing now, which has its new id. */
+  record Placement(SliceMap savedSlices, StreamRouting routing) {}
+
   private final BackupScan scan;
   private final IdMapping ids;
-  private final Set<Integer> restoredStreamIds;
-  private final int sourcePartitionCount;
-  private final Partitioner partitioner;
+  private final Map<Integer, Placement> placements;
+  private final List<Integer> partitions;
   private final boolean keepsOutputIds;
 
-  /** {@code streams} have the backup's ids, and {@code partitioner} takes the new ones. */
+  /** {@code placements} are by the backup's stream ids, and lie within {@code partitions}. */
   ItemTranslator(
       BackupScan scan,
       IdMapping ids,
-      List<StreamDefinition> streams,
-      int sourcePartitionCount,
-      Partitioner partitioner,
+      Map<Integer, Placement> placements,
+      List<Integer> partitions,
       boolean keepsOutputIds) {
     this.keepsOutputIds = keepsOutputIds;
     this.scan = scan;
     this.ids = ids;
-    this.sourcePartitionCount = sourcePartitionCount;
-    this.partitioner = partitioner;
-    restoredStreamIds = streams.stream().map(StreamDefinition::id).collect(Collectors.toSet());
+    this.placements = placements;
+    this.partitions = partitions;
   }
 
   /** Passes the translation to {@code sink} with each partition that needs it, if any does. */
   void translateItem(int sourcePartition, BackupItem anyItem, ObjIntConsumer<BackupItem> sink) {
     Integer streamId = ids.streamIds().get(anyItem.streamId());
-    if (streamId == null
-        || !(anyItem instanceof SavedTotals || restoredStreamIds.contains(anyItem.streamId()))) {
+    Placement placement = placements.get(anyItem.streamId());
+    if (streamId == null) {
       return;
     }
+    if (anyItem instanceof SavedTotals item) {
+      // Those of a removed stream may be in any partition.
+      sink.accept(
+          new SavedTotals(
+              streamId,
+              requireNonNull(ids.tenantIds().get(item.tenantId())),
+              item.messageCount(),
+              item.fuel()),
+          placement == null
+              ? partitions.get(sourcePartition % partitions.size())
+              : placement
+                  .routing()
+                  .slices()
+                  .getPartition(getSavedSlice(placement, sourcePartition).getFirstHash()));
+    }
+    if (placement == null) {
+      return;
+    }
+    StreamRouting routing = placement.routing();
     switch (anyItem) {
-      case SavedForwardMark _ -> {}
-      case SavedMark item -> translateMark(sourcePartition, streamId, item, sink);
-      case SavedTotals item ->
-          sink.accept(
-              new SavedTotals(
-                  streamId,
-                  requireNonNull(ids.tenantIds().get(item.tenantId())),
-                  item.messageCount(),
-                  item.fuel()),
-              partitioner.getPartition(getFirstKeyHash(sourcePartition)));
+      case SavedForwardMark _, SavedTotals _ -> {}
+      case SavedMark item ->
+          translateMark(getSavedSlice(placement, sourcePartition), routing, item, sink);
       case SavedInstance item -> {
         // A partition drops the instances of a removed module some time after the catalog does.
         Integer moduleId = ids.moduleIds().get(item.moduleId());
@@ -80,13 +91,13 @@ final class ItemTranslator {
                   item.attemptedVersion(),
                   item.state(),
                   item.timers()),
-              partitioner.getPartition(streamId, item.key()));
+              routing.getPartition(item.key()));
         }
       }
       case SavedSequences item ->
           sink.accept(
               new SavedSequences(streamId, item.digest(), item.ranges(), item.isErased()),
-              partitioner.getPartition(item.getKeyHash()));
+              routing.slices().getPartition(item.getKeyHash()));
       case SavedBody item ->
           sink.accept(
               new SavedBody(
@@ -96,12 +107,10 @@ final class ItemTranslator {
                   item.key(),
                   item.body(),
                   keepsOutputIds ? item.outputId() : ""),
-              partitioner.getPartition(streamId, item.key()));
+              routing.getPartition(item.key()));
       case SavedForward item when scan.isApplied(sourcePartition, item) -> {}
       case SavedForward item ->
-          sink.accept(
-              translateForward(streamId, item),
-              partitioner.getPartition(streamId, item.senderKey()));
+          sink.accept(translateForward(streamId, item), routing.getPartition(item.senderKey()));
     }
   }
 
@@ -113,16 +122,18 @@ final class ItemTranslator {
   }
 
   /**
-   * With other partitions, a mark becomes a filter and an empty mark in each one that shares keys
-   * with its own.
+   * With other slices, a mark becomes a filter and an empty mark in each one that shares keys with
+   * its own.
    */
   private void translateMark(
-      int sourcePartition, int streamId, SavedMark item, ObjIntConsumer<BackupItem> sink) {
-    int lastPartition = partitioner.getPartition(getFirstKeyHash(sourcePartition + 1) - 1);
-    for (int partition = partitioner.getPartition(getFirstKeyHash(sourcePartition));
-        partition <= lastPartition;
-        partition++) {
-      if (item.isFilter() || sourcePartitionCount == partitioner.partitionCount()) {
+      SliceMap.Slice saved,
+      StreamRouting routing,
+      SavedMark item,
+      ObjIntConsumer<BackupItem> sink) {
+    int streamId = routing.streamId();
+    for (SliceMap.Slice slice : routing.slices().listOverlappingSlices(saved)) {
+      int partition = slice.partition();
+      if (item.isFilter() || slice.hasSameRange(saved)) {
         sink.accept(
             new SavedMark(
                 streamId,
@@ -137,7 +148,7 @@ final class ItemTranslator {
       sink.accept(
           new SavedMark(streamId, item.sourceId(), Sources.NO_SEQUENCE, 0, false), partition);
       if (item.sequence() != Sources.NO_SEQUENCE) {
-        long filterId = Sources.getFilterId(item.sourceId(), sourcePartitionCount, sourcePartition);
+        long filterId = Sources.getFilterId(item.sourceId(), saved.rangeCount(), saved.range() + 1);
         sink.accept(
             new SavedMark(streamId, filterId, item.sequence(), item.checksum(), true, item.gaps()),
             partition);
@@ -145,18 +156,21 @@ final class ItemTranslator {
     }
   }
 
-  /** Returns the lowest unsigned key hash of a partition, which wraps to 0 after the last one. */
-  private long getFirstKeyHash(int sourcePartition) {
-    return Math.ceilDiv((sourcePartition - 1L) << 32, sourcePartitionCount) << 32;
+  private static SliceMap.Slice getSavedSlice(Placement placement, int sourcePartition) {
+    return placement.savedSlices().getSlice(placement.savedSlices().findIndex(sourcePartition));
   }
 
   private SavedForward translateForward(int streamId, SavedForward item) {
     int destinationStreamId = requireNonNull(ids.streamIds().get(item.destinationStreamId()));
+    // Any partition refuses a message to a removed stream, which then becomes a dead letter.
+    Placement destination = placements.get(item.destinationStreamId());
     return new SavedForward(
         streamId,
         item.senderKey(),
         destinationStreamId,
-        partitioner.getPartition(destinationStreamId, item.key()),
+        destination == null
+            ? partitions.getFirst()
+            : destination.routing().getPartition(item.key()),
         0,
         item.hopCount(),
         item.key(),

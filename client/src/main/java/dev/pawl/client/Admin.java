@@ -98,7 +98,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -371,11 +370,11 @@ public final class Admin {
 
   public ModuleStats getModuleStats(String tenant, String stream, String module) {
     ModuleDefinition definition = getModule(tenant, stream, module);
-    var request =
-        new GetModuleUsage(List.of(new ModuleId(findStreamId(tenant, stream), definition.id())));
+    int streamId = findStreamId(tenant, stream);
+    var request = new GetModuleUsage(List.of(new ModuleId(streamId, definition.id())));
     return ModuleStats.sumPartitions(
         definition,
-        PawlClient.await(client.callPartitions(request)).stream()
+        PawlClient.await(client.callPartitions(streamId, request)).stream()
             .flatMap(reply -> reply.modules().stream())
             .toList());
   }
@@ -507,7 +506,8 @@ public final class Admin {
   /** Before cluster version 3, this is the only check. */
   private void requireNoSoleBacklog(int streamId, String name) {
     long unreadBytes =
-        PawlClient.await(client.callPartitions(new GetSoleBacklog(streamId, name))).stream()
+        PawlClient.await(client.callPartitions(streamId, new GetSoleBacklog(streamId, name)))
+            .stream()
             .mapToLong(SoleBacklog::sizeBytes)
             .sum();
     if (unreadBytes > 0) {
@@ -674,7 +674,8 @@ public final class Admin {
    * history-hours} plus 10 minutes. It also succeeds if the stream has nothing of the key.
    */
   public void eraseKey(String tenant, String stream, String key) {
-    KeyErasure.eraseKey(client, new PartitionRequest.EraseKey(findStreamId(tenant, stream), key));
+    KeyErasure.eraseKey(
+        client, tenant, new PartitionRequest.EraseKey(findStreamId(tenant, stream), key));
   }
 
   /**
@@ -818,8 +819,8 @@ public final class Admin {
 
   /** Reads the recent guest log lines of all partitions, oldest first. */
   public List<LogLine> readLogs(String tenant, String stream) {
-    return PawlClient.await(client.callPartitions(new ReadLogs(findStreamId(tenant, stream))))
-        .stream()
+    int streamId = findStreamId(tenant, stream);
+    return PawlClient.await(client.callPartitions(streamId, new ReadLogs(streamId))).stream()
         .flatMap(reply -> reply.lines().stream())
         .sorted(Comparator.comparingLong(LogLine::timeMillis))
         .toList();
@@ -828,11 +829,12 @@ public final class Admin {
   /** Passes the lines of {@link #readLogs} to {@code action}, unsorted, and holds few at once. */
   public void forEachLogLine(String tenant, String stream, Consumer<LogLine> action) {
     ReadLogs request = new ReadLogs(findStreamId(tenant, stream));
-    int partitionCount = client.getRouting().partitioner().partitionCount();
-    for (int first = 1; first <= partitionCount; first += MAX_LOG_CALL_COUNT) {
-      IntStream.rangeClosed(first, Math.min(first + MAX_LOG_CALL_COUNT - 1, partitionCount))
-          .mapToObj(partition -> client.call(partition, request))
-          .toList()
+    List<Integer> partitions = client.listPartitions(request.streamId());
+    for (int start = 0; start < partitions.size(); start += MAX_LOG_CALL_COUNT) {
+      client
+          .startCalls(
+              partitions.subList(start, Math.min(start + MAX_LOG_CALL_COUNT, partitions.size())),
+              request)
           .forEach(reply -> PawlClient.await(reply).lines().forEach(action));
     }
   }
@@ -868,7 +870,7 @@ public final class Admin {
 
   /** Sums the usage of one stream, or of each of {@link PartitionRequest#ALL_STREAMS}. */
   public Map<Integer, StreamUsage> getUsageByStreamId(int streamId) {
-    return PawlClient.await(client.callPartitions(new GetUsage(streamId))).stream()
+    return PawlClient.await(client.callPartitions(streamId, new GetUsage(streamId))).stream()
         .flatMap(reply -> reply.streams().stream())
         .collect(Collectors.toMap(StreamUsage::streamId, usage -> usage, Admin::addUsage));
   }
@@ -949,7 +951,7 @@ public final class Admin {
   }
 
   private int getPartition(int streamId, String key) {
-    return client.getRouting().partitioner().getPartition(streamId, key.getBytes(UTF_8));
+    return client.getStreamRouting(streamId).getPartition(key);
   }
 
   private static PawlException createNotFound(String subject) {

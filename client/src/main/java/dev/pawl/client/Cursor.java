@@ -13,28 +13,35 @@ import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A consumer's position in every partition of its shard. Immutable.
+ * A consumer's position in the partitions of its stream and shard. In any other partition, such as
+ * one that was added later, it is before the first output. Immutable.
  *
  * <p>Its text is a sequence of varints. An event stream encodes a cursor for each output, which is
  * too often for a reflective codec. A sequence includes its partition's history epoch.
  *
  * <pre>
+ * version 3: | 3 | scope | entry count | shard index | shard count | each partition |
+ *            | each sequence + 1 | checked positions, unless all 0 |
  * version 2: | 2 | scope | partition count | shard index | shard count |
  *            | each sequence + 1 | checked positions, unless all 0 |
  * version 1: | 1 | scope | each sequence + 1 |
  * </pre>
  *
+ * <p>Version 2 is shorter, and serves whenever no partition of the shard up to the last is absent.
+ *
  * <p>The upper 32 bits of the scope are the tag of the subscription that was read, or 0. Earlier
  * releases ignore them. A sequence may be {@link PartitionRequest#STORED_CURSOR}.
  */
 public final class Cursor {
-  private static final int FORMAT_VERSION = 2;
+  private static final int DENSE_VERSION = 2;
+  private static final int SPARSE_VERSION = 3;
 
-  /** The partition count and the shard. */
+  /** The count of partitions or entries, and the shard. */
   private static final int HEADER_LENGTH = 3;
 
   private static final int TYPICAL_SEQUENCE_BYTES = 4;
@@ -43,14 +50,28 @@ public final class Cursor {
   private final int subscriptionTag;
   private final Shard shard;
 
-  /** Indexed by partition - 1, as is the next. Those outside the shard are ignored. */
+  /** That of version 2, or 0 for version 3. */
+  private final int densePartitionCount;
+
+  /** Ascending. The next two arrays have an element for each. */
+  private final int[] partitions;
+
   private final long[] sequences;
 
   /** See {@link PartitionRequest.ReadOutputs#checkedPosition}. */
   private final long[] checkedPositions;
 
   /** {@code scope} is a fingerprint of the cluster and stream. Takes ownership of the arrays. */
-  Cursor(int scope, int subscriptionTag, Shard shard, long[] sequences, long[] checkedPositions) {
+  Cursor(
+      int scope,
+      int subscriptionTag,
+      Shard shard,
+      int densePartitionCount,
+      int[] partitions,
+      long[] sequences,
+      long[] checkedPositions) {
+    this.densePartitionCount = densePartitionCount;
+    this.partitions = partitions;
     this.scope = scope;
     this.subscriptionTag = subscriptionTag;
     this.shard = shard;
@@ -65,7 +86,7 @@ public final class Cursor {
 
   private static Cursor read(WireReader reader) {
     long version = reader.readVarint();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > SPARSE_VERSION) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "unsupported cursor version " + version);
     }
     long scopeBits = reader.readVarint();
@@ -74,32 +95,54 @@ public final class Cursor {
     long[] numbers = readNumbers(reader);
     if (version == 1) {
       long[] sequences = Arrays.stream(numbers).map(number -> number - 1).toArray();
-      return new Cursor(scope, subscriptionTag, Shard.ALL, sequences, new long[sequences.length]);
+      return new Cursor(
+          scope,
+          subscriptionTag,
+          Shard.ALL,
+          sequences.length,
+          Shard.ALL.listPartitions(sequences.length),
+          sequences,
+          new long[sequences.length]);
     }
     if (numbers.length < HEADER_LENGTH
         || Arrays.stream(numbers, 0, HEADER_LENGTH)
             .anyMatch(number -> number < 0 || number > InitCluster.MAX_PARTITION_COUNT)) {
       throw new IllegalArgumentException("it has no valid partition count and shard");
     }
-    int partitionCount = (int) numbers[0];
+    int count = (int) numbers[0];
     Shard shard = new Shard((int) numbers[1], (int) numbers[2]);
-    int[] indexes = shard.listPartitionIndexes(partitionCount);
-    int numberCount = numbers.length - HEADER_LENGTH;
-    if (numberCount != indexes.length && numberCount != 2 * indexes.length) {
+    boolean isDense = version == DENSE_VERSION;
+    int[] partitions =
+        isDense ? shard.listPartitions(count) : readPartitions(numbers, count, shard);
+    int start = HEADER_LENGTH + (isDense ? 0 : count);
+    int numberCount = numbers.length - start;
+    if (numberCount != partitions.length && numberCount != 2 * partitions.length) {
       throw new IllegalArgumentException(
-          "it has %d numbers for %d partitions".formatted(numberCount, indexes.length));
+          "it has %d numbers for %d partitions".formatted(numberCount, partitions.length));
     }
-    long[] sequences = new long[partitionCount];
-    long[] checkedPositions = new long[partitionCount];
-    for (int offset = 0; offset < numberCount; offset++) {
-      long number = numbers[HEADER_LENGTH + offset];
-      if (offset < indexes.length) {
-        sequences[indexes[offset]] = number - 1;
-      } else {
-        checkedPositions[indexes[offset - indexes.length]] = number;
+    int end = start + partitions.length;
+    return new Cursor(
+        scope,
+        subscriptionTag,
+        shard,
+        isDense ? count : 0,
+        partitions,
+        Arrays.stream(numbers, start, end).map(number -> number - 1).toArray(),
+        Arrays.copyOfRange(numbers, end, end + partitions.length));
+  }
+
+  private static int[] readPartitions(long[] numbers, int count, Shard shard) {
+    int[] partitions = new int[count];
+    for (int index = 0; index < count; index++) {
+      long partition = HEADER_LENGTH + index < numbers.length ? numbers[HEADER_LENGTH + index] : 0;
+      if (partition <= (index == 0 ? 0 : partitions[index - 1])
+          || partition > InitCluster.MAX_PARTITION_COUNT
+          || !shard.hasPartition((int) partition)) {
+        throw new IllegalArgumentException("it has no ascending partitions of its shard");
       }
+      partitions[index] = (int) partition;
     }
-    return new Cursor(scope, subscriptionTag, shard, sequences, checkedPositions);
+    return partitions;
   }
 
   private static long[] readNumbers(WireReader reader) {
@@ -114,28 +157,47 @@ public final class Cursor {
   public String encode() {
     WireWriter writer = new WireWriter(sequences.length * TYPICAL_SEQUENCE_BYTES);
     writer
-        .writeVarint(FORMAT_VERSION)
+        .writeVarint(densePartitionCount == 0 ? SPARSE_VERSION : DENSE_VERSION)
         .writeVarint((long) subscriptionTag << Integer.SIZE | Integer.toUnsignedLong(scope))
-        .writeVarint(sequences.length);
+        .writeVarint(densePartitionCount == 0 ? partitions.length : densePartitionCount);
     writer.writeVarint(shard.index()).writeVarint(shard.count());
+    if (densePartitionCount == 0) {
+      Arrays.stream(partitions).forEach(writer::writeVarint);
+    }
     boolean hasCheckedPosition = false;
-    for (int index = shard.index(); index < sequences.length; index += shard.count()) {
+    for (int index = 0; index < sequences.length; index++) {
       writer.writeVarint(sequences[index] + 1);
       hasCheckedPosition |= checkedPositions[index] != 0;
     }
     if (hasCheckedPosition) {
-      for (int index : shard.listPartitionIndexes(sequences.length)) {
-        writer.writeVarint(checkedPositions[index]);
-      }
+      Arrays.stream(checkedPositions).forEach(writer::writeVarint);
     }
     return TextCodec.encode(writer.toByteArray());
   }
 
   /** Returns the cursor that follows {@code output}, which must be the next of its partition. */
   public Cursor advance(Output output) {
-    long[] advanced = copySequences();
-    advanced[output.partition() - 1] = output.sequence();
-    return new Cursor(scope, subscriptionTag, shard, advanced, checkedPositions);
+    int index = Arrays.binarySearch(partitions, output.partition());
+    if (index < 0) {
+      return addPartition(output.partition()).advance(output);
+    }
+    long[] advanced = sequences.clone();
+    advanced[index] = output.sequence();
+    return new Cursor(
+        scope, subscriptionTag, shard, densePartitionCount, partitions, advanced, checkedPositions);
+  }
+
+  private Cursor addPartition(int partition) {
+    int[] extended =
+        IntStream.concat(Arrays.stream(partitions), IntStream.of(partition)).sorted().toArray();
+    return new Cursor(
+        scope,
+        subscriptionTag,
+        shard,
+        0,
+        extended,
+        Arrays.stream(extended).mapToLong(this::getSequence).toArray(),
+        Arrays.stream(extended).mapToLong(this::getCheckedPosition).toArray());
   }
 
   /** Mixes a subscription's name into its id, or out of the result. It keeps 0. */
@@ -154,17 +216,16 @@ public final class Cursor {
    * partition}.
    */
   public boolean hasPassed(int partition, long sequence) {
-    return sequences[partition - 1] >= sequence;
+    return getSequence(partition) >= sequence;
   }
 
   public Shard getShard() {
     return shard;
   }
 
-  /** Throws unless this cursor has a position for each partition that such a consumer reads. */
+  /** Throws unless this cursor is of that stream, and covers that shard. */
   public void requireScope(Partitioner partitioner, int streamId, Shard readShard) {
-    if (scope != computeScope(partitioner, streamId)
-        || sequences.length != partitioner.partitionCount()) {
+    if (scope != computeScope(partitioner, streamId)) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "the cursor belongs to another stream or cluster");
     } else if (!shard.contains(readShard)) {
@@ -182,12 +243,19 @@ public final class Cursor {
     return (int) hash & Integer.MAX_VALUE;
   }
 
-  public long[] copySequences() {
-    return sequences.clone();
+  /** Returns the partitions in which it has a position, in ascending order. */
+  public IntStream streamPartitions() {
+    return Arrays.stream(partitions);
   }
 
-  long[] copyCheckedPositions() {
-    return checkedPositions.clone();
+  public long getSequence(int partition) {
+    int index = Arrays.binarySearch(partitions, partition);
+    return index < 0 ? 0 : sequences[index];
+  }
+
+  long getCheckedPosition(int partition) {
+    int index = Arrays.binarySearch(partitions, partition);
+    return index < 0 ? 0 : checkedPositions[index];
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.pawl.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.ErrorCode;
@@ -9,14 +9,16 @@ import dev.pawl.protocol.PartitionRequest.Conflicts;
 import dev.pawl.protocol.PartitionRequest.FindConflicts;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.Etag;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,8 +59,8 @@ public final class InstanceImport {
   private final PawlClient client;
   private final int streamId;
   private final ModuleDefinition module;
-  private final Partitioner partitioner;
-  private final List<Batches> batchesByPartition = new ArrayList<>();
+  private final StreamRouting routing;
+  private final Map<Integer, Batches> batchesByPartition = new TreeMap<>();
   private final int maxBatchBytes;
   private final AtomicLong importedCount = new AtomicLong();
   private final Queue<Conflict> unreportedConflicts = new ConcurrentLinkedQueue<>();
@@ -70,13 +72,13 @@ public final class InstanceImport {
     this.client = client;
     this.streamId = streamId;
     this.module = module;
-    partitioner = client.getRouting().partitioner();
-    for (int index = 0; index < partitioner.partitionCount(); index++) {
-      batchesByPartition.add(new Batches());
-    }
+    routing = client.getStreamRouting(streamId);
+    routing
+        .slices()
+        .listPartitions()
+        .forEach(partition -> batchesByPartition.put(partition, new Batches()));
     maxBatchBytes =
-        (int)
-            Math.min(PutInstances.MAX_BYTES, MAX_PENDING_BYTES / 2 / partitioner.partitionCount());
+        (int) Math.min(PutInstances.MAX_BYTES, MAX_PENDING_BYTES / 2 / batchesByPartition.size());
   }
 
   /** Passes each conflict to {@code listener}, on the caller's thread. */
@@ -112,8 +114,8 @@ public final class InstanceImport {
   public void add(InstanceState instance, long lineNumber) {
     checkVersionExists(instance);
     int sizeBytes = instance.checkSize() + OVERHEAD_BYTES;
-    int partition = partitioner.getPartition(streamId, instance.key().getBytes(UTF_8));
-    Batches batches = batchesByPartition.get(partition - 1);
+    int partition = routing.getPartition(instance.key());
+    Batches batches = requireNonNull(batchesByPartition.get(partition));
     if (batches.lines.size() == PutInstances.MAX_COUNT
         || batches.sizeBytes + sizeBytes > maxBatchBytes) {
       sendBatch(partition);
@@ -128,7 +130,8 @@ public final class InstanceImport {
     String etag = instance.ifEtag();
     return etag != null
         && !etag.equals(Etag.ABSENT)
-        && Etag.parse(etag).moduleTag() != Etag.computeModuleTag(partitioner, module.id());
+        && Etag.parse(etag).moduleTag()
+            != Etag.computeModuleTag(routing.partitioner(), module.id());
   }
 
   /**
@@ -136,10 +139,8 @@ public final class InstanceImport {
    * listener, it then throws {@link #createConflictError} if there was one.
    */
   public void finish() {
-    for (int partition = 1; partition <= batchesByPartition.size(); partition++) {
-      sendBatch(partition);
-    }
-    batchesByPartition.forEach(batches -> awaitBatch(batches.lastCall));
+    batchesByPartition.keySet().forEach(this::sendBatch);
+    batchesByPartition.values().forEach(batches -> awaitBatch(batches.lastCall));
     if (conflictCount > 0 && conflictListener == null) {
       throw createConflictError();
     }
@@ -175,7 +176,7 @@ public final class InstanceImport {
       PawlClient.await(call);
     } catch (PawlException e) {
       boolean mayHaveEffect = false;
-      for (Batches batches : batchesByPartition) {
+      for (Batches batches : batchesByPartition.values()) {
         mayHaveEffect |=
             batches.lastCall.handle((result, error) -> error != null && isIndefinite(error)).join();
       }
@@ -206,7 +207,7 @@ public final class InstanceImport {
   }
 
   private void sendBatch(int partition) {
-    Batches batches = batchesByPartition.get(partition - 1);
+    Batches batches = requireNonNull(batchesByPartition.get(partition));
     if (batches.lines.isEmpty()) {
       return;
     }

@@ -3,9 +3,9 @@ package dev.pawl.client;
 import dev.pawl.client.internal.producer.SequencedSend;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Utf8;
 import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireWriter;
@@ -70,12 +70,12 @@ public final class Message {
     checksum.update(payload, payloadOffset, payloadLength);
   }
 
-  public int getPartition(Partitioner partitioner, int streamId) {
-    return partitioner.getPartition(streamId, key, keyOffset, keyLength);
+  public int getPartition(StreamRouting routing) {
+    return routing.getPartition(key, keyOffset, keyLength);
   }
 
-  public long computeKeyHash(Partitioner partitioner, int streamId) {
-    return partitioner.computeKeyHash(streamId, key, keyOffset, keyLength);
+  public long computeKeyHash(StreamRouting routing) {
+    return routing.computeKeyHash(key, keyOffset, keyLength);
   }
 
   /** Appends the bytes of {@code original} to {@code storage}, and becomes a view of them. */

@@ -4,6 +4,7 @@ import dev.pawl.client.internal.producer.NamedSourceState;
 import dev.pawl.client.internal.producer.SendFuture;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.SequenceGap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +36,20 @@ public final class NamedSource {
     this.state = state;
   }
 
-  /** Returns the last applied message of each partition when it was opened, from partition 1 on. */
+  /**
+   * Returns the last applied message of each slice when it was opened, in the order of the slices.
+   */
   public List<SourceMark> getMarks() {
     return state.marks;
+  }
+
+  /** Returns the one of {@link #getMarks} whose slice has a key with this hash. */
+  public SourceMark getMark(long keyHash) {
+    return state.getMark(state.routing.slices().getPartition(keyHash));
+  }
+
+  public StreamRouting getRouting() {
+    return state.routing;
   }
 
   /**

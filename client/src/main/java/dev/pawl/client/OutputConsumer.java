@@ -10,6 +10,7 @@ import dev.pawl.client.internal.consumer.ReadPacer;
 import dev.pawl.client.internal.consumer.SharedWatch;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.Scheduler;
+import dev.pawl.client.internal.transport.StreamResolver;
 import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
@@ -19,10 +20,12 @@ import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.values.SliceMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -36,11 +39,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads outputs from every partition of a shard, each once and in the order of its partition, and
- * so of its key. It reads with its own cursor, so a failover neither repeats nor reorders anything.
- * It holds at most one page per partition. One thread at a time may use it.
+ * Reads outputs from each of a stream's partitions in a shard, each once and in the order of its
+ * partition, and so of its key. It reads with its own cursor, so a failover neither repeats nor
+ * reorders anything. It holds at most one page per partition. One thread at a time may use it.
  *
- * <p>It returns every output after its cursor, or fails with {@link ErrorCode#CURSOR_EXPIRED}.
+ * <p>A reader of all streams learns of added partitions from the pages of the others. It returns
+ * every output after its cursor, or fails with {@link ErrorCode#CURSOR_EXPIRED}.
  */
 public final class OutputConsumer implements AutoCloseable {
   private static final int MAX_OUTPUTS_PER_POLL = 10_000;
@@ -55,27 +59,58 @@ public final class OutputConsumer implements AutoCloseable {
 
   /** A finished read. {@code refusedBytes} is the size of a page that the budget refused, or 0. */
   private record Read(
-      int index, long startedAtMillis, CompletableFuture<OutputPage> page, long refusedBytes) {}
+      Position position,
+      long startedAtMillis,
+      CompletableFuture<OutputPage> page,
+      long refusedBytes) {}
+
+  /** The consumer's progress in one partition. */
+  private static final class Position {
+    final int partition;
+    long sequence;
+    long checkedPosition;
+    long endSequence = UNKNOWN_END;
+
+    // These two belong to the partition's one read, on whichever thread that is.
+    boolean hasEndedRead;
+    long reservedBytes;
+
+    /** Whether a page has been consumed. */
+    boolean hasPage;
+
+    Position(int partition, long sequence, long checkedPosition) {
+      this.partition = partition;
+      this.sequence = sequence;
+      this.checkedPosition = checkedPosition;
+    }
+  }
 
   private final class WatchedReader implements SharedWatch.Reader {
+    /** Ascending, as are the {@code positions}, to which a single stream adds none. */
+    private final int[] partitions = listPartitions();
+
     @Override
-    public ReadOutputs createRequest(int index) {
-      return OutputConsumer.this.createRequest(index, 0);
+    public ReadOutputs createRequest(int partition) {
+      return OutputConsumer.this.createRequest(getPosition(partition), 0);
     }
 
     @Override
-    public CompletableFuture<?> startRead(int index) {
-      return OutputConsumer.this.startRead(index, createRequest(index));
+    public CompletableFuture<?> startRead(int partition) {
+      return OutputConsumer.this.startRead(getPosition(partition), createRequest(partition));
     }
 
     @Override
-    public void onIdlePage(int index, OutputPage page) {
-      endRead(index, 0, CompletableFuture.completedFuture(page));
+    public void onIdlePage(int partition, OutputPage page) {
+      endRead(getPosition(partition), 0, CompletableFuture.completedFuture(page));
     }
 
     @Override
-    public void onFailure(int index, PawlException failure) {
-      endRead(index, 0, CompletableFuture.failedFuture(failure));
+    public void onFailure(int partition, PawlException failure) {
+      endRead(getPosition(partition), 0, CompletableFuture.failedFuture(failure));
+    }
+
+    private Position getPosition(int partition) {
+      return positions.get(Arrays.binarySearch(partitions, partition));
     }
   }
 
@@ -83,75 +118,127 @@ public final class OutputConsumer implements AutoCloseable {
   private final Scheduler scheduler;
   private final ConsumerOptions options;
   private final int scope;
-  private final int[] partitionIndexes;
+  private final StreamResolver streams;
   private final ReadPacer pacer;
   private final @Nullable CursorCommitter committer;
   private final SharedWatch.@Nullable Registration registration;
   private final BlockingQueue<Read> finishedReads = new LinkedBlockingQueue<>();
   private final PageAccount account;
-  private final Map<Integer, Future<?>> activeReadsByIndex = new ConcurrentHashMap<>();
+  private final Map<Position, Future<?>> activeReads = new ConcurrentHashMap<>();
 
   private final long startDeadlineNanos = System.nanoTime() + START_TIMEOUT_NANOS;
   private final CountDownLatch unfinishedFirstReads;
 
-  // Indexed by partition - 1.
-  private final long[] sequences;
-  private final long[] checkedPositions;
-  private final long[] endSequences;
+  /** By ascending partition. */
+  private final List<Position> positions = new ArrayList<>();
 
-  // Indexed alike. An element belongs to the partition's one read, on whichever thread that is.
-  private final boolean[] hasEndedRead;
-  private final long[] reservedBytes;
+  /** The consumer's partitions are those of its shard from 1 to this count, unless it is 0. */
+  private int densePartitionCount;
 
   private final Queue<Read> refusedReads = new ArrayDeque<>();
   private int unfinishedPartitionCount;
   private volatile boolean isClosed;
 
-  OutputConsumer(PawlClient client, Scheduler scheduler, ConsumerOptions options) {
+  OutputConsumer(
+      PawlClient client, StreamResolver streams, Scheduler scheduler, ConsumerOptions options) {
     this.client = client;
     this.scheduler = scheduler;
     this.options = options;
+    this.streams = streams;
     Partitioner partitioner = client.getRouting().partitioner();
-    int partitionCount = partitioner.partitionCount();
     scope = Cursor.computeScope(partitioner, options.streamId());
-    partitionIndexes = options.shard().listPartitionIndexes(partitionCount);
-    pacer = new ReadPacer(partitionCount);
+    Cursor cursor = options.cursor();
+    if (cursor != null) {
+      cursor.requireScope(partitioner, options.streamId(), options.shard());
+    }
+    BitSet partitions = findPartitions(cursor);
+    densePartitionCount =
+        partitions.cardinality() == partitions.length() - 1
+                && partitions.cardinality() >= options.shard().count()
+            ? partitions.cardinality()
+            : 0;
+    pacer = new ReadPacer(partitions.cardinality());
     account = new PageAccount(options.budget());
     String subscription = options.subscription();
     committer =
         subscription == null ? null : new CursorCommitter(client, options.streamId(), subscription);
-    unfinishedPartitionCount = partitionIndexes.length;
-    endSequences = new long[partitionCount];
-    Arrays.fill(endSequences, UNKNOWN_END);
-    Cursor cursor = options.cursor();
-    if (cursor == null) {
-      sequences = new long[partitionCount];
-      Arrays.stream(partitionIndexes)
-          .forEach(index -> sequences[index] = PartitionRequest.STORED_CURSOR);
-      checkedPositions = new long[partitionCount];
-    } else {
-      cursor.requireScope(partitioner, options.streamId(), options.shard());
-      sequences = cursor.copySequences();
-      checkedPositions = cursor.copyCheckedPositions();
+    partitions.stream()
+        .filter(options.shard()::hasPartition)
+        .mapToObj(
+            partition ->
+                cursor == null
+                    ? new Position(partition, PartitionRequest.STORED_CURSOR, 0)
+                    : new Position(
+                        partition,
+                        cursor.getSequence(partition),
+                        cursor.getCheckedPosition(partition)))
+        .forEach(positions::add);
+    unfinishedPartitionCount = positions.size();
+    if (cursor != null) {
       requireCursorSubscription(cursor);
     }
-    unfinishedFirstReads = new CountDownLatch(partitionIndexes.length);
-    hasEndedRead = new boolean[partitionCount];
-    reservedBytes = new long[partitionCount];
+    unfinishedFirstReads = new CountDownLatch(positions.size());
     OutputWatcher watcher = options.watcher();
     registration =
-        watcher == null || options.streamId() == PartitionRequest.ALL_STREAMS
+        watcher == null || readsAllStreams() || positions.isEmpty()
             ? null
             : watcher.watch.register(
                 options.streamId(),
                 options.budget().getOwnerId(),
-                partitionIndexes,
+                listPartitions(),
                 new WatchedReader());
     if (registration != null) {
       registration.start();
     } else {
-      for (int index : partitionIndexes) {
-        scheduleRequest(index, createRequest(index, 0), 0);
+      positions.forEach(position -> scheduleRequest(position, createRequest(position, 0), 0));
+    }
+  }
+
+  private boolean readsAllStreams() {
+    return options.streamId() == PartitionRequest.ALL_STREAMS;
+  }
+
+  /** Returns the partitions of all shards. A cursor may know more than the routing table. */
+  private BitSet findPartitions(@Nullable Cursor cursor) {
+    int[] cursorPartitions = cursor == null ? new int[0] : cursor.streamPartitions().toArray();
+    int neededCount =
+        Math.max(options.shard().count(), Arrays.stream(cursorPartitions).max().orElse(0));
+    if (neededCount > client.getRouting().getPartitionCount()) {
+      client.refreshRouting();
+    }
+    int partitionCount = client.getRouting().getPartitionCount();
+    options.shard().requireCountWithin(partitionCount);
+    SliceMap slices =
+        readsAllStreams()
+            ? SliceMap.ofAllPartitions(partitionCount)
+            : client.getStreamRouting(options.streamId()).slices();
+    if (readsAllStreams() && neededCount > partitionCount) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the cursor has partition %d, but the cluster has %d"
+              .formatted(neededCount, partitionCount));
+    }
+    return slices.toPartitionSet();
+  }
+
+  private int[] listPartitions() {
+    return positions.stream().mapToInt(position -> position.partition).toArray();
+  }
+
+  /**
+   * Starts to read the partitions that a reader of all streams has not known.
+   *
+   * @param existedAtStart whether only the routing table was behind
+   */
+  private void addPartitions(int partitionCount, boolean existedAtStart) {
+    long sequence = existedAtStart && options.cursor() == null ? PartitionRequest.STORED_CURSOR : 0;
+    while (densePartitionCount < partitionCount) {
+      if (options.shard().hasPartition(++densePartitionCount)) {
+        Position position = new Position(densePartitionCount, sequence, 0);
+        position.hasEndedRead = true; // The wait for the first reads does not count it.
+        positions.add(position);
+        unfinishedPartitionCount++;
+        scheduleRequest(position, createRequest(position, 0), 0);
       }
     }
   }
@@ -170,8 +257,8 @@ public final class OutputConsumer implements AutoCloseable {
   }
 
   private boolean hasUnknownStart() {
-    return Arrays.stream(partitionIndexes)
-        .anyMatch(index -> sequences[index] == PartitionRequest.STORED_CURSOR);
+    return positions.stream()
+        .anyMatch(position -> position.sequence == PartitionRequest.STORED_CURSOR);
   }
 
   /**
@@ -235,7 +322,7 @@ public final class OutputConsumer implements AutoCloseable {
 
   /** Returns whether a consumer with {@link ConsumerOptions#stopsAtEnd} has returned everything. */
   public boolean isAtEnd() {
-    return unfinishedPartitionCount == 0;
+    return options.stopsAtEnd() && unfinishedPartitionCount == 0;
   }
 
   /**
@@ -263,8 +350,8 @@ public final class OutputConsumer implements AutoCloseable {
       awaitFirstReads();
       for (Read read : finishedReads) {
         if (!read.page().isCompletedExceptionally()) {
-          sequences[read.index()] = read.page().join().startCursor();
-          checkedPositions[read.index()] = read.page().join().checkedPosition();
+          read.position().sequence = read.page().join().startCursor();
+          read.position().checkedPosition = read.page().join().checkedPosition();
         }
       }
     }
@@ -273,8 +360,12 @@ public final class OutputConsumer implements AutoCloseable {
         scope,
         subscription == null ? 0 : Cursor.computeSubscriptionTag(getSubscriptionId(), subscription),
         options.shard(),
-        Arrays.stream(sequences).map(sequence -> Math.max(sequence, minSequence)).toArray(),
-        checkedPositions.clone());
+        densePartitionCount,
+        listPartitions(),
+        positions.stream()
+            .mapToLong(position -> Math.max(position.sequence, minSequence))
+            .toArray(),
+        positions.stream().mapToLong(position -> position.checkedPosition).toArray());
   }
 
   /** Tells the subscription that every returned output is processed, and waits for the answer. */
@@ -294,7 +385,7 @@ public final class OutputConsumer implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    activeReadsByIndex.values().forEach(read -> read.cancel(false));
+    activeReads.values().forEach(read -> read.cancel(false));
     account.close();
     if (registration != null) {
       registration.cancel();
@@ -305,8 +396,8 @@ public final class OutputConsumer implements AutoCloseable {
   private void repeatRefusedReads() {
     while (!refusedReads.isEmpty() && account.tryReserve(refusedReads.element().refusedBytes())) {
       Read refused = refusedReads.remove();
-      reservedBytes[refused.index()] = refused.refusedBytes();
-      readAtOnce(refused.index(), 0);
+      refused.position().reservedBytes = refused.refusedBytes();
+      readAtOnce(refused.position(), 0);
     }
   }
 
@@ -335,33 +426,37 @@ public final class OutputConsumer implements AutoCloseable {
   }
 
   private void consumeRead(Read read, List<Output> outputs) {
-    int index = read.index();
+    Position position = read.position();
     if (read.page().isCompletedExceptionally()) {
-      retryRead(index);
+      retryRead(position);
     }
     OutputPage page = findPage(read);
     if (page == null) {
       return;
     }
+    if (readsAllStreams()) {
+      addPartitions(page.partitionCount(), !position.hasPage);
+    }
+    position.hasPage = true;
     account.onPolled(page);
     outputs.addAll(page.outputs());
-    sequences[index] = page.nextCursor();
-    checkedPositions[index] = page.checkedPosition();
-    if (options.stopsAtEnd() && endSequences[index] == UNKNOWN_END) {
-      endSequences[index] = page.lastSequence();
+    position.sequence = page.nextCursor();
+    position.checkedPosition = page.checkedPosition();
+    if (options.stopsAtEnd() && position.endSequence == UNKNOWN_END) {
+      position.endSequence = page.lastSequence();
     }
-    if (page.nextCursor() >= endSequences[index]) {
+    if (page.nextCursor() >= position.endSequence) {
       unfinishedPartitionCount--;
     } else if (read.refusedBytes() > 0) {
       refusedReads.add(read);
     } else if (page.nextCursor() < page.lastSequence()) {
-      readAtOnce(index, getWaitMillis());
+      readAtOnce(position, getWaitMillis());
     } else if (registration != null) {
-      registration.readWhenBehind(index, page.nextCursor());
+      registration.readWhenBehind(position.partition, page.nextCursor());
     } else {
       scheduleRequest(
-          index,
-          createRequest(index, getWaitMillis()),
+          position,
+          createRequest(position, getWaitMillis()),
           pacer.getDelayMillis(read.startedAtMillis()));
     }
   }
@@ -370,34 +465,35 @@ public final class OutputConsumer implements AutoCloseable {
     return options.stopsAtEnd() ? 0 : ReadPacer.LONG_POLL_MILLIS;
   }
 
-  private void readAtOnce(int index, int waitMillis) {
+  private void readAtOnce(Position position, int waitMillis) {
     if (registration == null) {
-      scheduleRequest(index, createRequest(index, waitMillis), 0);
+      scheduleRequest(position, createRequest(position, waitMillis), 0);
     } else {
-      registration.requestRead(index, /* expectsOutputs= */ true);
+      registration.requestRead(position.partition, /* expectsOutputs= */ true);
     }
   }
 
-  private void retryRead(int index) {
+  private void retryRead(Position position) {
     if (registration == null) {
-      scheduleRequest(index, createRequest(index, getWaitMillis()), ReadPacer.MAX_INTERVAL_MILLIS);
+      scheduleRequest(
+          position, createRequest(position, getWaitMillis()), ReadPacer.MAX_INTERVAL_MILLIS);
     } else {
-      registration.requestRead(index, /* expectsOutputs= */ false);
+      registration.requestRead(position.partition, /* expectsOutputs= */ false);
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void scheduleRequest(int index, ReadOutputs request, long delayMillis) {
-    scheduler.executeAfter(() -> startRead(index, request), delayMillis);
+  private void scheduleRequest(Position position, ReadOutputs request, long delayMillis) {
+    scheduler.executeAfter(() -> startRead(position, request), delayMillis);
   }
 
-  private ReadOutputs createRequest(int index, int waitMillis) {
+  private ReadOutputs createRequest(Position position, int waitMillis) {
     return new ReadOutputs(
         options.streamId(),
         options.subscription(),
-        sequences[index],
+        position.sequence,
         waitMillis,
-        checkedPositions[index],
+        position.checkedPosition,
         getSubscriptionId());
   }
 
@@ -412,36 +508,45 @@ public final class OutputConsumer implements AutoCloseable {
         || committer.bindSubscription(page.subscriptionId()) == page.subscriptionId();
   }
 
-  private CompletableFuture<?> startRead(int index, ReadOutputs request) {
+  private CompletableFuture<?> startRead(Position position, ReadOutputs request) {
     if (isClosed) {
       return CompletableFuture.completedFuture(request);
     }
     long startedAtMillis = Threads.getMonotonicMillis();
     CompletableFuture<OutputPage> page =
-        options.stopsAtEnd()
-            ? client.call(index + 1, request)
-            : client.call(index + 1, request, ReadPacer.LONG_POLL_TIMEOUT);
+        position.partition <= client.getRouting().getPartitionCount()
+            ? sendRead(position, request)
+            : streams
+                .requirePartition(position.partition)
+                .thenCompose(ignored -> sendRead(position, request));
     // The watcher counts a read until its answer, which a cancellation would not prevent.
     if (registration == null) {
-      activeReadsByIndex.put(index, page);
+      activeReads.put(position, page);
     }
     return page.whenComplete(
         (value, error) -> {
-          activeReadsByIndex.remove(index);
+          activeReads.remove(position);
           if (!page.isCancelled()) {
-            endRead(index, startedAtMillis, page);
+            endRead(position, startedAtMillis, page);
           }
         });
   }
 
+  private CompletableFuture<OutputPage> sendRead(Position position, ReadOutputs request) {
+    return options.stopsAtEnd()
+        ? client.call(position.partition, request)
+        : client.call(position.partition, request, ReadPacer.LONG_POLL_TIMEOUT);
+  }
+
   /** {@code page} is complete. */
-  private void endRead(int index, long startedAtMillis, CompletableFuture<OutputPage> page) {
-    boolean isFirst = !hasEndedRead[index];
-    hasEndedRead[index] = true;
-    long reservation = reservedBytes[index];
-    reservedBytes[index] = 0;
+  private void endRead(
+      Position position, long startedAtMillis, CompletableFuture<OutputPage> page) {
+    boolean isFirst = !position.hasEndedRead;
+    position.hasEndedRead = true;
+    long reservation = position.reservedBytes;
+    position.reservedBytes = 0;
     if (!page.isCompletedExceptionally() && tryBindSubscription(page.join())) {
-      finishedReads.add(admitPage(index, startedAtMillis, page.join(), reservation));
+      finishedReads.add(admitPage(position, startedAtMillis, page.join(), reservation));
     } else {
       account.release(reservation);
       CompletableFuture<OutputPage> failure =
@@ -451,7 +556,7 @@ public final class OutputConsumer implements AutoCloseable {
                   new PawlException(
                       ErrorCode.NOT_FOUND,
                       "subscription " + options.subscription() + " was deleted"));
-      finishedReads.add(new Read(index, startedAtMillis, failure, 0));
+      finishedReads.add(new Read(position, startedAtMillis, failure, 0));
     }
     if (isFirst) {
       unfinishedFirstReads.countDown();
@@ -459,9 +564,10 @@ public final class OutputConsumer implements AutoCloseable {
   }
 
   /** Replaces a page that the budget refuses with an empty one that keeps the cursor. */
-  private Read admitPage(int index, long startedAtMillis, OutputPage page, long reservedBytes) {
+  private Read admitPage(
+      Position position, long startedAtMillis, OutputPage page, long reservedBytes) {
     if (account.tryAdmit(page, reservedBytes)) {
-      return new Read(index, startedAtMillis, CompletableFuture.completedFuture(page), 0);
+      return new Read(position, startedAtMillis, CompletableFuture.completedFuture(page), 0);
     }
     long cursor = page.startCursor();
     OutputPage empty =
@@ -471,9 +577,10 @@ public final class OutputConsumer implements AutoCloseable {
             page.lastSequence(),
             cursor,
             page.checkedPosition(),
-            page.subscriptionId());
+            page.subscriptionId(),
+            page.partitionCount());
     return new Read(
-        index,
+        position,
         startedAtMillis,
         CompletableFuture.completedFuture(empty),
         PageAccount.estimateBytes(page));

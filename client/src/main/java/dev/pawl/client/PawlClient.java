@@ -12,6 +12,7 @@ import dev.pawl.client.internal.transport.Router;
 import dev.pawl.client.internal.transport.RoutingRefresher;
 import dev.pawl.client.internal.transport.Scheduler;
 import dev.pawl.client.internal.transport.StreamFinder;
+import dev.pawl.client.internal.transport.StreamResolver;
 import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
@@ -22,6 +23,7 @@ import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.Operation;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
@@ -29,6 +31,7 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.ChangeId;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +42,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,7 @@ public final class PawlClient implements AutoCloseable {
   private final Duration timeout;
   private final Router router;
   private final StreamFinder streamFinder;
+  private final StreamResolver streamResolver;
   private final ClusterBinding binding;
   private final SourceEpochs sourceEpochs;
   private final Scheduler scheduler;
@@ -83,6 +86,7 @@ public final class PawlClient implements AutoCloseable {
             options,
             new RoutingRefresher(this::fetchRouting),
             requiresCluster ? binding::checkNode : welcome -> {});
+    streamResolver = new StreamResolver(this, router);
   }
 
   private PawlClient(PawlClient shared, Delegation delegation) {
@@ -93,6 +97,7 @@ public final class PawlClient implements AutoCloseable {
     activeCalls = shared.activeCalls;
     isClosed = shared.isClosed;
     router = shared.router;
+    streamResolver = shared.streamResolver;
     this.delegation = delegation;
     streamFinder = new StreamFinder(this, timeout);
   }
@@ -158,11 +163,11 @@ public final class PawlClient implements AutoCloseable {
     if (delegation != null) {
       throw new IllegalStateException("a delegated client sends through Producer.delegate");
     }
-    return new Producer(this, router, sourceEpochs, options);
+    return new Producer(this, streamResolver, sourceEpochs, options);
   }
 
   public OutputConsumer createConsumer(ConsumerOptions options) {
-    return new OutputConsumer(this, scheduler, options);
+    return new OutputConsumer(this, streamResolver, scheduler, options);
   }
 
   /** Creates a watcher for {@link ConsumerOptions#withWatcher}, which many consumers can share. */
@@ -197,8 +202,25 @@ public final class PawlClient implements AutoCloseable {
 
   /** Fetches the routing table now. The client also does so by itself when requests fail. */
   public Routing refreshRouting() {
-    router.updateRouting(await(callAnyNode(new GetRouting())));
-    return getRouting();
+    return await(streamResolver.fetchTable());
+  }
+
+  /**
+   * Returns where the keys of a stream belong. It asks a node, unless this client has found or
+   * listed the stream.
+   */
+  public StreamRouting getStreamRouting(int streamId) {
+    return streamResolver.getRouting(streamId);
+  }
+
+  /** Like {@link #getStreamRouting}, without blocking. */
+  public CompletableFuture<StreamRouting> fetchStreamRouting(int streamId) {
+    return streamResolver.fetchRouting(streamId);
+  }
+
+  /** Returns the partitions of a stream, or all for {@link PartitionRequest#ALL_STREAMS}. */
+  public List<Integer> listPartitions(int streamId) {
+    return await(streamResolver.fetchPartitions(streamId));
   }
 
   /** Looks a stream up. This also works while the catalog has no leader, if a partition has one. */
@@ -267,13 +289,20 @@ public final class PawlClient implements AutoCloseable {
 
   /** Sends a request to every partition. Index 0 of the result is from partition 1. */
   public <R extends Record> CompletableFuture<List<R>> callPartitions(Request<R> request) {
-    return collectResults(startPartitionCalls(request));
+    return callPartitions(PartitionRequest.ALL_STREAMS, request);
   }
 
-  public <R extends Record> List<CompletableFuture<R>> startPartitionCalls(Request<R> request) {
-    return IntStream.rangeClosed(1, getRouting().partitioner().partitionCount())
-        .mapToObj(partition -> call(partition, request))
-        .toList();
+  /** Sends a request to each of {@link #listPartitions}, and returns the results in that order. */
+  public <R extends Record> CompletableFuture<List<R>> callPartitions(
+      int streamId, Request<R> request) {
+    return streamResolver
+        .fetchPartitions(streamId)
+        .thenCompose(partitions -> collectResults(startCalls(partitions, request)));
+  }
+
+  public <R extends Record> List<CompletableFuture<R>> startCalls(
+      List<Integer> partitions, Request<R> request) {
+    return partitions.stream().map(partition -> call(partition, request)).toList();
   }
 
   /** Closes all connections and fails pending calls. Close producers first, to flush them. */
@@ -393,31 +422,12 @@ public final class PawlClient implements AutoCloseable {
   }
 
   /**
-   * Completes once the routing table has the hash keys of {@code streams}, which are new if one was
-   * restored. It also records their tenants, among which producers divide their buffers. This
-   * client does so by itself for the streams that it finds or lists.
+   * Completes once this client can route the keys of {@code streams}. It also records their
+   * tenants, among which producers divide their buffers. This client does so by itself for the
+   * streams that it finds or lists.
    */
   public CompletableFuture<?> learnOrigins(List<StreamDefinition> streams) {
-    streams.forEach(router.getStreamOwners()::addStream);
-    return knowsOrigins(streams)
-        ? CompletableFuture.completedFuture(streams)
-        : callAnyNode(new GetRouting())
-            .thenAccept(
-                routing -> {
-                  router.updateRouting(routing);
-                  if (!knowsOrigins(streams)) {
-                    throw new PawlException(
-                        ErrorCode.UNAVAILABLE,
-                        "a node's copy of the catalog lacks a restored stream; retry");
-                  }
-                });
-  }
-
-  private boolean knowsOrigins(List<StreamDefinition> streams) {
-    return streams.stream()
-        .allMatch(
-            stream ->
-                !stream.isRestored() || getRouting().partitioner().findOrigin(stream.id()) != null);
+    return streamResolver.addStreams(streams);
   }
 
   /** A node that has completed its handshake is worth the time that a distant one needs. */

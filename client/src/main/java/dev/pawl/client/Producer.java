@@ -9,11 +9,12 @@ import dev.pawl.client.internal.producer.SequencedSourceState;
 import dev.pawl.client.internal.producer.SourceEpochs;
 import dev.pawl.client.internal.producer.SourceOpen;
 import dev.pawl.client.internal.producer.SourcePartitionPool;
-import dev.pawl.client.internal.transport.Router;
+import dev.pawl.client.internal.transport.StreamResolver;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.routing.StreamRouting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,11 +25,14 @@ import java.util.concurrent.CompletableFuture;
 public final class Producer implements AutoCloseable {
   private final PawlClient client;
   private final Sender sender;
+  private final StreamResolver streams;
   private final SourcePartitionPool batchSourcePartitions;
 
-  Producer(PawlClient client, Router router, SourceEpochs epochs, ProducerOptions options) {
+  Producer(
+      PawlClient client, StreamResolver streams, SourceEpochs epochs, ProducerOptions options) {
     this.client = client;
-    sender = new Sender(router, epochs, options);
+    this.streams = streams;
+    sender = new Sender(streams, epochs, options);
     batchSourcePartitions = new SourcePartitionPool(sender, options);
     sender.start();
   }
@@ -36,6 +40,7 @@ public final class Producer implements AutoCloseable {
   private Producer(Producer shared, Delegation delegation) {
     client = shared.client.delegate(delegation);
     sender = shared.sender;
+    streams = shared.streams;
     batchSourcePartitions = shared.batchSourcePartitions;
   }
 
@@ -48,9 +53,12 @@ public final class Producer implements AutoCloseable {
     return new Producer(this, delegation);
   }
 
-  /** Creates a source, without a request. Keep one per stream: partitions store a mark for each. */
+  /**
+   * Creates a source, without a request if the client has found the stream. Keep one per stream:
+   * partitions store a mark for each.
+   */
   public EphemeralSource createSource(int streamId) {
-    return new EphemeralSource(new EphemeralSourceState(sender, streamId));
+    return new EphemeralSource(new EphemeralSourceState(sender, streams.getRouting(streamId)));
   }
 
   /** Creates a source for messages that have their own sequences, without a request. */
@@ -64,8 +72,8 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
-   * Opens a named source on every partition, which fences any earlier producer of that name. It
-   * fails if a partition stays unavailable for the client's timeout.
+   * Opens a named source on each of the stream's partitions, which fences any earlier producer of
+   * that name. It fails if a partition stays unavailable for the client's timeout.
    */
   public NamedSource openSource(int streamId, String name) {
     return PawlClient.await(openSourceAsync(streamId, name));
@@ -73,14 +81,19 @@ public final class Producer implements AutoCloseable {
 
   /** Like {@link #openSource}, without blocking. */
   public CompletableFuture<NamedSource> openSourceAsync(int streamId, String name) {
-    SourceOpen open = SourceOpen.of(client, streamId, name);
+    return streams.fetchRouting(streamId).thenCompose(routing -> openSource(routing, name));
+  }
+
+  private CompletableFuture<NamedSource> openSource(StreamRouting routing, String name) {
+    SourceOpen open =
+        SourceOpen.of(client, routing.streamId(), routing.slices().listPartitions(), name);
     return open.openAllPartitions()
         .thenApply(
             opened ->
                 new NamedSource(
                     new NamedSourceState(
                         sender,
-                        streamId,
+                        routing,
                         open.sourceId(),
                         opened.epoch(),
                         List.copyOf(opened.replies()))));
@@ -108,10 +121,13 @@ public final class Producer implements AutoCloseable {
 
   private CompletableFuture<SourceGroup> openSourceGroup(
       int streamId, String name, boolean isRetry) {
-    SourceOpen open = SourceOpen.of(client, streamId, name);
-    return open.openExistingMarks(isRetry)
-        .thenApply(
-            opened -> new SourceGroup(sender, open.sourceId(), opened.epoch(), opened.replies()));
+    return streams
+        .fetchPartitions(streamId)
+        .thenApply(partitions -> SourceOpen.of(client, streamId, partitions, name))
+        .thenCompose(
+            open ->
+                open.openExistingMarks(isRetry)
+                    .thenApply(opened -> new SourceGroup(sender, open, opened)));
   }
 
   /**
@@ -151,7 +167,8 @@ public final class Producer implements AutoCloseable {
   public CompletableFuture<List<SendResult>> sendIdempotent(
       int streamId, String idempotencyKey, List<Message> messages) {
     messages.forEach(Producer::requireWithinLimits);
-    return new IdempotentSource(sender, streamId, idempotencyKey, messages).sendBatch(client);
+    return new IdempotentSource(sender, streams.getRouting(streamId), idempotencyKey, messages)
+        .sendBatch(client);
   }
 
   /** Waits until no send is pending and every callback has run. Not for use in a callback. */

@@ -57,14 +57,15 @@ public final class SendBuffer implements AutoCloseable {
    * Adds a copy of a message, and first submits if the buffer is full. If that throws, adds none.
    */
   public void add(EphemeralSource source, Message message, long tag) {
-    addEntry(source.state, getPartition(source.state, message), 0, 0, message, callback, tag);
+    addEntry(
+        source.state, message.getPartition(source.state.routing), 0, 0, message, callback, tag);
   }
 
   /** Like {@link #add(EphemeralSource, Message, long)}, for {@link NamedSource#send}. */
   public void add(NamedSource source, long sequence, int checksum, Message message, long tag) {
     addEntry(
         source.state,
-        getPartition(source.state, message),
+        message.getPartition(source.state.routing),
         sequence,
         checksum,
         message,
@@ -86,7 +87,7 @@ public final class SendBuffer implements AutoCloseable {
       long tag) {
     SequencedSend send =
         source.state.createSend(streamId, sequenceEpoch, sequence, message, callback);
-    addEntry(source.state, source.state.getPartition(send), sequence, 0, message, send, tag);
+    addEntry(source.state, send.partition, sequence, 0, message, send, tag);
   }
 
   /**
@@ -121,10 +122,6 @@ public final class SendBuffer implements AutoCloseable {
   @Override
   public void close() {
     submit();
-  }
-
-  private int getPartition(Source source, Message message) {
-    return message.getPartition(sender.getPartitioner(), source.streamId);
   }
 
   private void addEntry(

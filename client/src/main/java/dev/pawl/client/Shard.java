@@ -6,7 +6,8 @@ import java.util.stream.IntStream;
 
 /**
  * One of {@code count} disjoint parts of the outputs. It consists of whole partitions, so all
- * outputs of a key are in one shard, in order. {@code index} starts at 0.
+ * outputs of a key are in one shard, in order. A stream with fewer slices than {@code count} leaves
+ * some shards empty. {@code index} starts at 0.
  */
 public record Shard(int index, int count) {
   public static final Shard ALL = new Shard(0, 1);
@@ -29,14 +30,23 @@ public record Shard(int index, int count) {
     return new Shard(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
   }
 
-  /** Returns {@code partition - 1} for each partition of this shard. */
-  public int[] listPartitionIndexes(int partitionCount) {
+  /** Returns whether {@code partition} belongs to this shard. */
+  public boolean hasPartition(int partition) {
+    return (partition - 1) % count == index;
+  }
+
+  /** Returns those of the partitions from 1 to {@code partitionCount} that belong to this shard. */
+  int[] listPartitions(int partitionCount) {
+    requireCountWithin(partitionCount);
+    return IntStream.rangeClosed(1, partitionCount).filter(this::hasPartition).toArray();
+  }
+
+  void requireCountWithin(int partitionCount) {
     if (count > partitionCount) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "shard %s has a count above the cluster's %d partitions".formatted(this, partitionCount));
     }
-    return IntStream.iterate(index, next -> next < partitionCount, next -> next + count).toArray();
   }
 
   boolean contains(Shard other) {

@@ -1,13 +1,17 @@
 package dev.pawl.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pawl.client.internal.producer.NamedSourceState;
 import dev.pawl.client.internal.producer.Sender;
+import dev.pawl.client.internal.producer.SourceOpen;
 import dev.pawl.protocol.PartitionRequest.OpenedMarks;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.StreamMark;
 import dev.pawl.protocol.Sources;
-import java.util.Arrays;
-import java.util.Collections;
+import dev.pawl.protocol.routing.StreamRouting;
+import dev.pawl.protocol.values.SliceMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,54 +33,74 @@ public final class SourceGroup {
   private final long epoch;
   private final int finishedStreamId;
 
-  /** By partition - 1, as are the arrays of the next field. */
-  private final SourceMark[] emptyMarks;
+  private final Map<Integer, SourceMark> emptyMarksByPartition = new HashMap<>();
 
-  private final Map<Integer, SourceMark[]> marksByStreamId = new HashMap<>();
+  /** By stream id, and then by partition. */
+  private final Map<Integer, Map<Integer, SourceMark>> marks = new HashMap<>();
+
   private final Set<Integer> takenStreamIds = new HashSet<>();
 
-  SourceGroup(Sender sender, long sourceId, long epoch, List<OpenedMarks> replies) {
+  SourceGroup(Sender sender, SourceOpen open, SourceOpen.Opened<OpenedMarks> opened) {
     this.sender = sender;
-    this.sourceId = sourceId;
-    this.epoch = epoch;
+    sourceId = open.sourceId();
+    epoch = opened.epoch();
+    List<OpenedMarks> replies = opened.replies();
     finishedStreamId = replies.stream().mapToInt(OpenedMarks::finishedStreamId).min().orElseThrow();
-    emptyMarks =
-        replies.stream()
-            .map(
-                reply ->
-                    new SourceMark(epoch, Sources.NO_SEQUENCE, 0, reply.historyEpoch(), List.of()))
-            .toArray(SourceMark[]::new);
-    for (int index = 0; index < emptyMarks.length; index++) {
+    for (int index = 0; index < replies.size(); index++) {
+      int partition = open.partitions().get(index);
+      long historyEpoch = replies.get(index).historyEpoch();
+      emptyMarksByPartition.put(
+          partition, new SourceMark(epoch, Sources.NO_SEQUENCE, 0, historyEpoch, List.of()));
       for (StreamMark mark : replies.get(index).marks()) {
-        marksByStreamId.computeIfAbsent(mark.streamId(), id -> emptyMarks.clone())[index] =
-            new SourceMark(
-                epoch,
-                mark.sequence(),
-                mark.checksum(),
-                emptyMarks[index].historyEpoch(),
-                mark.filters());
+        marks
+            .computeIfAbsent(mark.streamId(), ignored -> new HashMap<>())
+            .put(
+                partition,
+                new SourceMark(
+                    epoch, mark.sequence(), mark.checksum(), historyEpoch, mark.filters()));
       }
     }
   }
 
   /**
-   * Returns the source of a stream that the open covered, without a request. It returns null from
-   * the second call on, since the marks may have moved, and for a stream whose restore had not
-   * finished: open the name again for that stream.
+   * Returns the sum of the history epochs of the opened partitions that are not in {@code slices}.
    */
-  public synchronized @Nullable NamedSource takeSource(int streamId) {
+  public long sumOtherHistoryEpochs(SliceMap slices) {
+    return emptyMarksByPartition.entrySet().stream()
+        .filter(entry -> !slices.hasPartition(entry.getKey()))
+        .mapToLong(entry -> entry.getValue().historyEpoch())
+        .sum();
+  }
+
+  /**
+   * Returns the source of a stream that the open covered. It returns null from the second call on,
+   * since the marks may have moved, for a stream whose restore had not finished, and for one in a
+   * partition that was added since: open the name again for that stream.
+   */
+  public @Nullable NamedSource takeSource(int streamId) {
+    return takeSource(sender.getRouting(streamId));
+  }
+
+  /** Like {@link #takeSource(int)}, and it never blocks. */
+  public synchronized @Nullable NamedSource takeSource(StreamRouting routing) {
+    int streamId = routing.streamId();
+    List<Integer> partitions = routing.slices().listPartitions();
     boolean isCovered =
-        streamId <= finishedStreamId || sender.getPartitioner().findOrigin(streamId) == null;
+        (streamId <= finishedStreamId || routing.partitioner().findOrigin(streamId) == null)
+            && emptyMarksByPartition.keySet().containsAll(partitions);
     if (!isCovered || !takenStreamIds.add(streamId)) {
       return null;
     }
-    SourceMark[] marks = marksByStreamId.remove(streamId);
+    Map<Integer, SourceMark> stored = requireNonNullElse(marks.remove(streamId), Map.of());
+    List<SourceMark> bySlice =
+        partitions.stream()
+            .map(
+                partition ->
+                    requireNonNullElse(
+                        stored.get(partition),
+                        requireNonNull(emptyMarksByPartition.get(partition))))
+            .toList();
     return new NamedSource(
-        new NamedSourceState(
-            sender,
-            streamId,
-            sourceId,
-            epoch | Sources.OPEN_ON_DEMAND,
-            Collections.unmodifiableList(Arrays.asList(marks == null ? emptyMarks : marks))));
+        new NamedSourceState(sender, routing, sourceId, epoch | Sources.OPEN_ON_DEMAND, bySlice));
   }
 }

@@ -5,7 +5,6 @@ import dev.pawl.protocol.PartitionRequest.LagPage;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * The outputs that a subscription has not committed.
@@ -19,8 +18,8 @@ public record SubscriptionLag(long pendingCount, long pendingBytes, long oldestP
   static CompletableFuture<SubscriptionLag> measure(PawlClient client, int streamId, String name) {
     MeasureLag request = new MeasureLag(streamId, name, PartitionRequest.STORED_CURSOR);
     return PawlClient.collectResults(
-            IntStream.rangeClosed(1, client.getRouting().partitioner().partitionCount())
-                .mapToObj(partition -> measurePartition(client, partition, request, Long.MAX_VALUE))
+            client.listPartitions(streamId).stream()
+                .map(partition -> measurePartition(client, partition, request, Long.MAX_VALUE))
                 .toList())
         .thenApply(lags -> lags.stream().reduce(SubscriptionLag::add).orElseThrow());
   }

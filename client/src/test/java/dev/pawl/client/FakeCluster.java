@@ -404,12 +404,14 @@ public final class FakeCluster implements AutoCloseable {
       return new ChangeId(ISSUED_NONCE, 0, 0, 0);
     } else if (request instanceof Ping || request instanceof ReportRefusal) {
       return new Done();
+
     } else if (request instanceof GetRouting) {
       return new Routing(
           1,
           PARTITIONER,
           nodes.stream().map(node -> new Routing.NodeAddress(node.id, node.getAddress())).toList(),
-          Collections.nCopies(PARTITION_COUNT + 1, List.of(1, 2, 3)));
+          Collections.nCopies(PARTITION_COUNT + 1, List.of(1, 2, 3)),
+          Integer.MAX_VALUE);
     } else if (request instanceof DescribeStream || request instanceof FindStream) {
       return lookupScript.apply(request);
     } else if (request instanceof CheckStream && unreadablePartitions.contains(group)) {

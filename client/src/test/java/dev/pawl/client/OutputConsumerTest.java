@@ -42,7 +42,7 @@ class OutputConsumerTest extends FakeClusterTestBase {
   void refusesACursorThatStandsForTheCommitsOfADeletedSubscription() {
     sendMessages(200);
     Partitioner partitioner = client.getRouting().partitioner();
-    long[] sequences = new long[partitioner.partitionCount()];
+    long[] sequences = new long[FakeCluster.PARTITION_COUNT];
     sequences[0] = PartitionRequest.STORED_CURSOR;
     int deletedId = 2;
     ConsumerOptions options =
@@ -51,6 +51,8 @@ class OutputConsumerTest extends FakeClusterTestBase {
                 Cursor.computeScope(partitioner, 1),
                 Cursor.computeSubscriptionTag(deletedId, "alerts"),
                 Shard.ALL,
+                sequences.length,
+                Shard.ALL.listPartitions(sequences.length),
                 sequences,
                 new long[sequences.length]));
 
@@ -168,7 +170,14 @@ class OutputConsumerTest extends FakeClusterTestBase {
   @Test
   void cursorTextKeepsCheckedPositionsAndIsRefusedIfCutShort() {
     Cursor cursor =
-        new Cursor(7, 8, Shard.ALL, new long[] {1L << 52, 0, 5}, new long[] {0, 1L << 52, 9});
+        new Cursor(
+            7,
+            8,
+            Shard.ALL,
+            3,
+            new int[] {1, 2, 3},
+            new long[] {1L << 52, 0, 5},
+            new long[] {0, 1L << 52, 9});
     String text = cursor.encode();
 
     assertThat(Cursor.parse(text)).isEqualTo(cursor);

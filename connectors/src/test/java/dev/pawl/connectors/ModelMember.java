@@ -237,7 +237,8 @@ final class ModelMember {
 
   private boolean tryOpen(Stream current) {
     List<SourceMark> openedMarks = current.getMarks();
-    progress.checkMarks(ROUTE, openedMarks);
+    progress.checkMarks(
+        ROUTE, openedMarks, openedMarks.stream().mapToLong(SourceMark::historyEpoch).sum());
     if (current.isNamesake && current.start == null) {
       if (!tryCommit(/* isClosing= */ false)) {
         return false;

@@ -149,7 +149,8 @@ final class FakeCatalog implements Definitions {
             old.modules(),
             old.subscriptions(),
             true,
-            false));
+            false,
+            null));
     restoreEpoch = epochMillis / 1_000;
     finishedStreamId = streamId;
     revision++;
@@ -201,6 +202,16 @@ final class FakeCatalog implements Definitions {
   @Override
   public long getRevision() {
     return revision;
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  @Override
+  public int countTenantPartitions(int tenantId) {
+    return partitionCount;
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.SinkName;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
+import dev.pawl.protocol.values.SliceMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -550,7 +551,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   record RestoreBindings(int firstTenantId, List<ConnectorBinding> bindings)
       implements CatalogRequest<Done> {}
 
-  record ModuleIds(List<Integer> ids) {}
+  /** {@code slices} has the map of each stream, or none from a node before release 0.3.0. */
+  record ModuleIds(List<Integer> ids, List<SliceMap> slices) {}
 
   /** Releases the tenants of a restore, and applies its {@code settings} unless they are null. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)

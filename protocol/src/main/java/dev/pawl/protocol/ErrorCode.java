@@ -44,7 +44,9 @@ public enum ErrorCode {
   /** A replay reached history that is damaged on the leader's disk. State is not affected. */
   HISTORY_DAMAGED,
   /** The key's sequences around this one are no longer known, so the message was not applied. */
-  SEQUENCE_EXPIRED;
+  SEQUENCE_EXPIRED,
+  /** The partition has no slice of the stream, or not that of the key. It had no effect. */
+  MOVED;
 
   /** Returns whether the same messages may apply when they are sent again. */
   public boolean isTemporary() {

@@ -75,6 +75,12 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
       effect = NONE)
   record FindStream(String tenant, String stream) implements NodeRequest<StreamDefinition> {}
 
+  /** Finds the slices and the tenant of a stream that a client knows only by its id. */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
+  record FindStreamById(int streamId) implements NodeRequest<StreamDefinition> {}
+
   /**
    * Creates a cluster from running nodes that have none, this node among them. It is answered once
    * the catalog exists; poll {@link GetClusterStatus} until the partitions have leaders. Fails with

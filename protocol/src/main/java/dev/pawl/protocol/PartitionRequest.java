@@ -534,6 +534,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param startCursor the request's cursor, or what {@link #STORED_CURSOR} stood for
    * @param checkedPosition to pass with any cursor from {@code startCursor} to {@code nextCursor}
    * @param subscriptionId that of the request's subscription, or {@link #UNCHECKED}
+   * @param partitionCount the cluster's, from which a reader of all streams learns of added
+   *     partitions; 0 if it is not known
    */
   record OutputPage(
       List<Output> outputs,
@@ -541,7 +543,18 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       long lastSequence,
       long startCursor,
       long checkedPosition,
-      int subscriptionId) {}
+      int subscriptionId,
+      int partitionCount) {
+    public OutputPage(
+        List<Output> outputs,
+        long nextCursor,
+        long lastSequence,
+        long startCursor,
+        long checkedPosition,
+        int subscriptionId) {
+      this(outputs, nextCursor, lastSequence, startCursor, checkedPosition, subscriptionId, 0);
+    }
+  }
 
   /**
    * Waits up to {@code waitMillis} for an output after {@code cursor}, and tells which streams have

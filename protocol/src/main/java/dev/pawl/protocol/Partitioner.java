@@ -1,26 +1,29 @@
 package dev.pawl.protocol;
 
+import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps a stream and key to a partition, by equal ranges of their SipHash-1-3 under the cluster's
- * hash key. Partitions are numbered from 1, and each is the replication group with that id.
+ * Hashes a stream's keys, by SipHash-1-3 under the cluster's hash key. The stream's {@link
+ * SliceMap} maps the hash to a partition. Partitions are numbered from 1, and each is the
+ * replication group with that id.
  *
+ * @param originalPartitionCount that with which the cluster was formed
  * @param origins of the restored streams, which have other hash keys, by ascending id
  */
 public record Partitioner(
-    long hashKey0, long hashKey1, int partitionCount, List<StreamOrigin> origins) {
+    long hashKey0, long hashKey1, int originalPartitionCount, List<StreamOrigin> origins) {
   private static final int FINALIZATION_ROUNDS = 3;
 
   /** Creates a partitioner that knows no restored stream. */
-  public Partitioner(long hashKey0, long hashKey1, int partitionCount) {
-    this(hashKey0, hashKey1, partitionCount, List.of());
+  public Partitioner(long hashKey0, long hashKey1, int originalPartitionCount) {
+    this(hashKey0, hashKey1, originalPartitionCount, List.of());
   }
 
   public Partitioner withOrigins(List<StreamOrigin> newOrigins) {
-    return new Partitioner(hashKey0, hashKey1, partitionCount, newOrigins);
+    return new Partitioner(hashKey0, hashKey1, originalPartitionCount, newOrigins);
   }
 
   /** Returns null unless the stream was restored. */
@@ -39,21 +42,22 @@ public record Partitioner(
     return null;
   }
 
+  /** Returns the slices of each stream that stores no map. */
+  public SliceMap getOriginalSlices() {
+    return SliceMap.ofAllPartitions(originalPartitionCount);
+  }
+
+  public SliceMap getSlices(StreamDefinition stream) {
+    SliceMap stored = stream.storedSlices();
+    return stored == null ? getOriginalSlices() : stored;
+  }
+
+  public int partitionCount() {
+    return originalPartitionCount;
+  }
+
   public int getPartition(int streamId, byte[] key) {
-    return getPartition(streamId, key, 0, key.length);
-  }
-
-  public int getPartition(int streamId, byte[] key, int offset, int length) {
-    return getPartition(computeKeyHash(streamId, key, offset, length));
-  }
-
-  /** Takes the result of {@link #computeKeyHash}. */
-  public int getPartition(long keyHash) {
-    return getPartitionAmong(partitionCount, keyHash);
-  }
-
-  public static int getPartitionAmong(int partitionCount, long keyHash) {
-    return 1 + (int) (((keyHash >>> 32) * partitionCount) >>> 32);
+    return getOriginalSlices().getPartition(computeKeyHash(streamId, key, 0, key.length));
   }
 
   public long computeKeyHash(int streamId, byte[] key, int offset, int length) {

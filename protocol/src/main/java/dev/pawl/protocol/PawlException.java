@@ -3,10 +3,16 @@ package dev.pawl.protocol;
 /** A failed request, with a stable code and a message that says what to do. */
 public final class PawlException extends RuntimeException {
   private final ErrorCode code;
+  private final int movedStreamId;
 
   public PawlException(ErrorCode code, String message) {
+    this(code, message, 0);
+  }
+
+  PawlException(ErrorCode code, String message, int movedStreamId) {
     super(message);
     this.code = code;
+    this.movedStreamId = movedStreamId;
   }
 
   public ErrorCode getCode() {
@@ -23,6 +29,6 @@ public final class PawlException extends RuntimeException {
   }
 
   public Failure toFailure() {
-    return new Failure(code, String.valueOf(getMessage()), 0);
+    return new Failure(code, String.valueOf(getMessage()), 0, false, movedStreamId);
   }
 }

@@ -1,7 +1,9 @@
 package dev.pawl.protocol;
 
 import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.SliceMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream as the catalog defines it. Ids of every kind start at 1 and are never reused.
@@ -12,6 +14,8 @@ import java.util.List;
  * @param isRestored whether it has a {@link StreamOrigin}
  * @param isHeldAfterLoss whether its pipeline has lost a part of its forwarded messages; partitions
  *     then refuse its messages and hold its timers, until an operator accepts that
+ * @param storedSlices null for one slice in each original partition; see {@link
+ *     Partitioner#getSlices}
  */
 public record StreamDefinition(
     int id,
@@ -22,7 +26,8 @@ public record StreamDefinition(
     List<ModuleDefinition> modules,
     List<Subscription> subscriptions,
     boolean isRestored,
-    boolean isHeldAfterLoss) {
+    boolean isHeldAfterLoss,
+    @Nullable SliceMap storedSlices) {
   /** The highest execution level that cluster version 2 has. */
   private static final int INITIALIZER_LEVEL = 1;
 
@@ -37,12 +42,35 @@ public record StreamDefinition(
       boolean isHeld,
       List<ModuleDefinition> modules,
       List<Subscription> subscriptions) {
-    this(id, tenantId, tenant, name, isHeld, modules, subscriptions, false, false);
+    this(id, tenantId, tenant, name, isHeld, modules, subscriptions, false, false, null);
   }
 
   public StreamDefinition withHoldAfterLoss(boolean hasHold) {
     return new StreamDefinition(
-        id, tenantId, tenant, name, isHeld, modules, subscriptions, isRestored, hasHold);
+        id,
+        tenantId,
+        tenant,
+        name,
+        isHeld,
+        modules,
+        subscriptions,
+        isRestored,
+        hasHold,
+        storedSlices);
+  }
+
+  public StreamDefinition withSlices(@Nullable SliceMap slices) {
+    return new StreamDefinition(
+        id,
+        tenantId,
+        tenant,
+        name,
+        isHeld,
+        modules,
+        subscriptions,
+        isRestored,
+        isHeldAfterLoss,
+        slices);
   }
 
   /** Returns the lowest cluster version whose nodes keep its hold and can run its modules. */

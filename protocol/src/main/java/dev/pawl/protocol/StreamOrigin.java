@@ -7,8 +7,8 @@ import java.util.List;
  * from, because source marks and sequences are known only by ranges and values of that function.
  *
  * @param idOffset a stream's id, less the id with which its keys are hashed
- * @param earlierPartitionCounts those of the earlier clusters whose source marks are now filters;
- *     see {@link Sources#getFilterId}
+ * @param earlierPartitionCounts the slice counts of earlier streams whose source marks are now
+ *     filters; see {@link Sources#getFilterId}
  */
 public record StreamOrigin(
     int firstStreamId,

@@ -138,7 +138,8 @@ final class RequestProxy implements AutoCloseable {
               routing.revision(),
               routing.partitioner(),
               List.of(new Routing.NodeAddress(1, getAddress())),
-              routing.replicaIdsByGroup()));
+              routing.replicaIdsByGroup(),
+              routing.lastUniformStreamId()));
     }
 
     private static byte[] encodeFailure(byte[] frame, ErrorCode code) {

@@ -184,7 +184,7 @@ public final class HttpBenchmark implements AutoCloseable {
       long readNanos = Timeline.getNowNanos() - readStartNanos;
 
       progress.accept("verifying all states and outputs");
-      var placement = new KeyPlacement(workload, tenants, client.getRouting().partitioner());
+      var placement = new KeyPlacement(workload, tenants, client);
       sendRecorder.add(outputRecorder);
       return createResult(
           sendRecorder,

@@ -2,8 +2,8 @@ package dev.pawl.bench.run;
 
 import dev.pawl.bench.workload.Keys;
 import dev.pawl.bench.workload.Workload;
+import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
 import java.util.BitSet;
@@ -20,7 +20,7 @@ public final class KeyPlacement {
   private final int[] keys;
   private final int[] partitions;
 
-  public KeyPlacement(Workload workload, Tenants tenants, Partitioner partitioner) {
+  public KeyPlacement(Workload workload, Tenants tenants, PawlClient client) {
     this.workload = workload;
     keys =
         IntStream.range(0, workload.getKeyCount())
@@ -31,7 +31,9 @@ public final class KeyPlacement {
     for (int index = 0; index < keys.length; index++) {
       Keys.writeName(keys[index], name);
       partitions[index] =
-          partitioner.getPartition(tenants.getStreamId(workload.getStream(keys[index])), name);
+          client
+              .getStreamRouting(tenants.getStreamId(workload.getStream(keys[index])))
+              .getPartition(name);
     }
   }
 

@@ -65,7 +65,7 @@ public final class Session implements AutoCloseable {
     this.tenants = tenants;
     this.client = client;
     int threadCount = computeThreadCount(options);
-    placement = new KeyPlacement(workload, tenants, client.getRouting().partitioner());
+    placement = new KeyPlacement(workload, tenants, client);
     histories =
         placement.divideKeys(threadCount, options.sendsToAllPartitions(), options.seed()).stream()
             .map(SendHistory::new)

@@ -1,7 +1,6 @@
 package dev.pawl.cli.send;
 
 import dev.pawl.client.NamedSource;
-import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.input.IncompleteRowException;
 import dev.pawl.input.InputRow;
@@ -9,7 +8,6 @@ import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.wire.Bytes;
@@ -30,20 +28,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResumableSend {
   private final String sourceName;
-  private final int streamId;
-  private final Partitioner partitioner;
+
   private final NamedSource source;
   private final PacedBuffer buffer;
   private final CRC32C runningChecksum = new CRC32C();
 
   private boolean isAtEnd;
 
-  ResumableSend(
-      PawlClient client, Producer producer, int streamId, String sourceName, PacedBuffer buffer) {
+  ResumableSend(Producer producer, int streamId, String sourceName, PacedBuffer buffer) {
     this.sourceName = sourceName;
-    this.streamId = streamId;
+
     this.buffer = buffer;
-    partitioner = client.getRouting().partitioner();
+
     source = producer.openSource(streamId, sourceName);
   }
 
@@ -91,7 +87,7 @@ final class ResumableSend {
         throw createMismatch("ends before line " + nextMark.sequence() + " of");
       }
       int checksum = addChecksum(row);
-      if (!isApplied(row, marks)) {
+      if (!isApplied(row)) {
         heldRows.add(row, checksum);
       } else if (!row.isHeader()) {
         appliedCount++;
@@ -105,9 +101,9 @@ final class ResumableSend {
     buffer.getTracker().addSkipped(appliedCount);
   }
 
-  private boolean isApplied(InputRow row, List<SourceMark> marks) {
-    long keyHash = partitioner.computeKeyHash(streamId, row.key(), 0, row.key().length);
-    SourceMark mark = marks.get(partitioner.getPartition(keyHash) - 1);
+  private boolean isApplied(InputRow row) {
+    long keyHash = source.getRouting().computeKeyHash(row.key(), 0, row.key().length);
+    SourceMark mark = source.getMark(keyHash);
     return row.sequence() <= mark.sequence()
         || mark.filters().stream()
             .anyMatch(filter -> filter.coversMessage(keyHash, row.sequence()));

@@ -164,7 +164,7 @@ public final class SendCommand extends OneStreamCommand {
               }
             });
       } else {
-        ResumableSend send = new ResumableSend(client, producer, streamId, sourceName, buffer);
+        ResumableSend send = new ResumableSend(producer, streamId, sourceName, buffer);
         try {
           send.sendAll(reader);
         } catch (PawlException e) {

@@ -3,7 +3,6 @@ package dev.pawl.connectors.position;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
-import dev.pawl.protocol.PartitionRequest.SourceMark;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,10 +17,6 @@ public final class HistoryMonitor {
 
   public HistoryMonitor(PawlClient client) {
     request = new PeriodicRequest<>(() -> client.callPartitions(new GetHistoryEpoch()));
-  }
-
-  static long computeHistoryId(List<SourceMark> marks) {
-    return marks.stream().mapToLong(SourceMark::historyEpoch).sum();
   }
 
   /** Returns the history id once in each interval, unless Pawl has not answered. */

@@ -422,7 +422,7 @@ public final class PartitionProgress {
   }
 
   /** Throws unless the {@code marks} of {@code route} agree with this partition's checkpoint. */
-  public void checkMarks(Route route, List<SourceMark> marks) {
+  public void checkMarks(Route route, List<SourceMark> marks, long historyId) {
     long highestOffset = -1;
     long lowestOffset = Long.MAX_VALUE;
     long markEnd = 0;
@@ -440,7 +440,7 @@ public final class PartitionProgress {
                 .formatted(route, offset, getSourceName()));
       }
     }
-    long historyId = HistoryMonitor.computeHistoryId(marks);
+
     if (start.isFirstOffsetAssumed() && lowestOffset < start.firstOffset()) {
       // The name has run before, and Kafka has lost its checkpoint.
       if (highestOffset + 1 < start.firstOffset()) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.client.NamedSource;
 import dev.pawl.client.SourceGroup;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.routing.StreamRouting;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +41,26 @@ final class SourceOpener {
       allStreams = null;
       return CompletableFuture.failedFuture(group.exceptionNow());
     }
-    NamedSource source = group.resultNow().takeSource(streamId);
+    StreamRouting routing = context.client().getStreamRouting(streamId);
+    NamedSource source = group.resultNow().takeSource(routing);
     if (source != null) {
       return CompletableFuture.completedFuture(source);
     }
     CompletableFuture<SourceGroup> oneStream = tryOpenGroup(streamId, isAfterFailure);
     return oneStream == null
         ? null
-        : oneStream.thenApply(opened -> requireNonNull(opened.takeSource(streamId)));
+        : oneStream.thenApply(opened -> requireNonNull(opened.takeSource(routing)));
+  }
+
+  /**
+   * Returns the {@link HistoryMonitor history id} that a source of {@link #tryOpen} has seen. A
+   * change outside its stream's partitions is left to the monitor, which replaces this opener.
+   */
+  long computeHistoryId(NamedSource source) {
+    return source.getMarks().stream().mapToLong(SourceMark::historyEpoch).sum()
+        + requireNonNull(allStreams)
+            .resultNow()
+            .sumOtherHistoryEpochs(source.getRouting().slices());
   }
 
   private @Nullable CompletableFuture<SourceGroup> tryOpenGroup(

@@ -16,7 +16,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
@@ -272,7 +271,7 @@ final class StreamSender {
 
   private State checkMarks(Opening opening) {
     NamedSource source = PawlClient.await(opening.source());
-    progress.checkMarks(route, source.getMarks());
+    progress.checkMarks(route, source.getMarks(), opener.computeHistoryId(source));
     RouteTarget target = opening.target();
     SourceStart stored = findOwnStart(target);
     if (stored != null) {
@@ -379,10 +378,9 @@ final class StreamSender {
     if (pending.position > sending.highestMarkPosition()) {
       return List.of();
     }
-    Partitioner partitioner = context.client().getRouting().partitioner();
-    long keyHash =
-        partitioner.computeKeyHash(sending.streamId(), pending.key, 0, pending.key.length);
-    SourceMark mark = sending.source().getMarks().get(partitioner.getPartition(keyHash) - 1);
+
+    long keyHash = sending.source().getRouting().computeKeyHash(pending.key, 0, pending.key.length);
+    SourceMark mark = sending.source().getMark(keyHash);
     return RecordFilter.findCoveringMarks(mark, keyHash, pending.position);
   }
 

@@ -24,7 +24,7 @@ public final class StreamHosts {
 
   /** Returns the partitions that may hold keys of {@code stream}. All placement follows from it. */
   static IntStream getPartitions(Catalog catalog, StreamDefinition stream) {
-    return IntStream.rangeClosed(1, catalog.getPartitioner().partitionCount());
+    return catalog.getPartitioner().getSlices(stream).toPartitionSet().stream();
   }
 
   public static List<Integer> listHostIds(Catalog catalog, StreamDefinition stream) {

@@ -23,9 +23,11 @@ import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TakeoverRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
@@ -35,9 +37,11 @@ import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.replication.quorum.CatalogVote;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +90,9 @@ public final class Catalog implements Definitions {
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
   private RecentChanges recentChanges = RecentChanges.EMPTY;
   private ChangeLog changeLog = new ChangeLog();
+  private SliceCounts sliceCounts = SliceCounts.EMPTY;
+  private TreePSet<Integer> idsWithStoredSlices = TreePSet.empty();
+  private TreePMap<Integer, SliceCounts> sliceCountsByTenantId = TreePMap.empty();
 
   private Catalog() {}
 
@@ -116,6 +123,9 @@ public final class Catalog implements Definitions {
     enforcement = base.enforcement;
     recentChanges = base.recentChanges;
     changeLog = base.changeLog;
+    sliceCounts = base.sliceCounts;
+    idsWithStoredSlices = base.idsWithStoredSlices;
+    sliceCountsByTenantId = base.sliceCountsByTenantId;
   }
 
   /** Returns the catalog that results from {@code mutations}. */
@@ -220,7 +230,16 @@ public final class Catalog implements Definitions {
         getNodes().stream()
             .map(node -> new Routing.NodeAddress(node.getId(), node.spec().address()))
             .toList(),
-        assignments.values().stream().map(Assignment::getHostIds).toList());
+        assignments.values().stream().map(Assignment::getHostIds).toList(),
+        getLastUniformStreamId());
+  }
+
+  /** An unfinished restore has reserved ids, whose streams may yet get any slices. */
+  private int getLastUniformStreamId() {
+    int lastId = restores.firstTenantId() == 0 ? getLastStreamId() : getFinishedStreamId();
+    return idsWithStoredSlices.isEmpty()
+        ? lastId
+        : Math.min(lastId, idsWithStoredSlices.first() - 1);
   }
 
   public Collection<TenantRow> getTenants() {
@@ -374,6 +393,58 @@ public final class Catalog implements Definitions {
   }
 
   @Override
+  public int getPartitionCount() {
+    return Math.max(0, assignments.size() - 1);
+  }
+
+  /** Returns a new set of all partitions. */
+  public BitSet getPartitions() {
+    BitSet partitions = new BitSet();
+    partitions.set(1, getPartitionCount() + 1);
+    return partitions;
+  }
+
+  /** Returns a new set of the stream's partitions, which is empty if there is no such stream. */
+  public BitSet getStreamPartitions(int streamId) {
+    StreamRow row = streams.get(streamId);
+    return row == null ? new BitSet() : partitioner.getSlices(row.definition()).toPartitionSet();
+  }
+
+  /** Returns a new set of the partitions that have a slice of one of the tenant's streams. */
+  public BitSet getTenantPartitions(int tenantId) {
+    return sliceCountsByTenantId
+        .getOrDefault(tenantId, SliceCounts.EMPTY)
+        .findPartitions(partitioner);
+  }
+
+  @Override
+  public int countTenantPartitions(int tenantId) {
+    return Math.max(1, getTenantPartitions(tenantId).cardinality());
+  }
+
+  /**
+   * Returns the {@link StreamDefinition#storedSlices} of a new stream, in the consecutive
+   * partitions that have the fewest slices.
+   */
+  public @Nullable SliceMap planSlices(int sliceCount) {
+    int partitionCount = getPartitionCount();
+    if (sliceCount < 1 || sliceCount > partitionCount) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "slices is %d, but must be from 1 to the cluster's %d partitions"
+              .formatted(sliceCount, partitionCount));
+    } else if (sliceCount < partitionCount && !isEnabled(ClusterFeature.SLICES)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a stream with fewer slices than partitions needs cluster version %d; run 'pawl cluster upgrade'"
+              .formatted(ClusterFeature.SLICES.getVersion()));
+    }
+    int firstPartition = sliceCounts.chooseFirstPartition(sliceCount, partitionCount, partitioner);
+    SliceMap slices = SliceMap.ofEqualSlices(sliceCount, firstPartition, partitionCount);
+    return slices.equals(partitioner.getOriginalSlices()) ? null : slices;
+  }
+
+  @Override
   public List<PartitionLoss> getLosses() {
     return losses.partitions();
   }
@@ -492,6 +563,8 @@ public final class Catalog implements Definitions {
         StreamDefinition stream = row.definition();
         updateBinaryIndex(streams.get(stream.id()), TreePSet::minus);
         updateBinaryIndex(mutation.isDeletion() ? null : row, TreePSet::plus);
+        updateSliceCounts(streams.get(stream.id()), -1);
+        updateSliceCounts(mutation.isDeletion() ? null : row, 1);
         streams = update(streams, stream.id(), row, mutation);
         streamsByPath =
             update(streamsByPath, getPath(stream.tenant(), stream.name()), row, mutation);
@@ -509,6 +582,26 @@ public final class Catalog implements Definitions {
   private boolean isReplaced(Subscription subscription) {
     return subscription.id() <= replacedDefaults.lastSubscriptionId()
         && subscription.name().equals(Subscription.DEFAULT_NAME);
+  }
+
+  private void updateSliceCounts(@Nullable StreamRow row, int sign) {
+    if (row == null) {
+      return;
+    }
+    if (row.definition().storedSlices() != null) {
+      int id = row.definition().id();
+      idsWithStoredSlices = sign > 0 ? idsWithStoredSlices.plus(id) : idsWithStoredSlices.minus(id);
+    }
+    int tenantId = row.definition().tenantId();
+    sliceCounts = sliceCounts.addStream(row.definition(), sign);
+    SliceCounts counts =
+        sliceCountsByTenantId
+            .getOrDefault(tenantId, SliceCounts.EMPTY)
+            .addStream(row.definition(), sign);
+    sliceCountsByTenantId =
+        counts.isEmpty()
+            ? sliceCountsByTenantId.minus(tenantId)
+            : sliceCountsByTenantId.plus(tenantId, counts);
   }
 
   private void updateBinaryIndex(

@@ -245,7 +245,8 @@ public sealed interface Row
               List.copyOf(modules),
               List.copyOf(subscriptions),
               definition.isRestored(),
-              definition.isHeldAfterLoss()));
+              definition.isHeldAfterLoss(),
+              definition.storedSlices()));
     }
   }
 

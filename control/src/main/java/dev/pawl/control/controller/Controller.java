@@ -92,10 +92,7 @@ public final class Controller {
     monitor = new NodeMonitor(timers, config.replaceAfterMillis());
     leaderBalancer =
         new LeaderBalancer(
-            timers,
-            planExecutor,
-            writer.getCatalog().getPartitioner().partitionCount(),
-            monitor::isUp);
+            timers, planExecutor, writer.getCatalog().getPartitionCount(), monitor::isUp);
     planDueMillis = timers.getMonotonicMillis() + PLAN_DELAY_MILLIS;
     Runnable inviteSilentNodes =
         () ->
@@ -131,7 +128,7 @@ public final class Controller {
     List<List<Integer>> layout =
         LeaderPlanner.planNewCluster(
             identity.nodes().stream().map(Candidate::ofAvailable).toList(),
-            genesis.partitioner().partitionCount(),
+            genesis.partitioner().originalPartitionCount(),
             identity.loopCount());
     for (int index = 0; index < layout.size(); index++) {
       transaction.put(

@@ -218,7 +218,11 @@ public final class IdentityStore {
             .map(node -> new NodeAddress(node.nodeId(), current.getAddress(node.nodeId(), "")))
             .toList();
     return new Routing(
-        routing.revision(), routing.partitioner(), nodes, routing.replicaIdsByGroup());
+        routing.revision(),
+        routing.partitioner(),
+        nodes,
+        routing.replicaIdsByGroup(),
+        routing.lastUniformStreamId());
   }
 
   /** Returns the identity, or throws {@link ErrorCode#NOT_INITIALIZED}. */

@@ -50,9 +50,7 @@ public final class PartitionPoller {
       BiConsumer<Integer, R> onReply,
       Consumer<Set<Integer>> onDone) {
     Poll<R> poll = new Poll<>(request, timeoutMillis, onReply, onDone);
-    for (int partition = 1;
-        partition <= writer.getCatalog().getPartitioner().partitionCount();
-        partition++) {
+    for (int partition = 1; partition <= writer.getCatalog().getPartitionCount(); partition++) {
       poll.remaining.add(partition);
       poll.ask(
           partition,

@@ -36,6 +36,7 @@ import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.StreamBinding;
 import dev.pawl.protocol.values.ConnectorBinding.UsedName;
+import dev.pawl.protocol.values.SliceMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -151,7 +152,7 @@ final class BackupCommands {
     return used;
   }
 
-  /** Returns the new ids of the streams' modules, in order. */
+  /** A stream keeps only the count of its slices. Returns its new module ids and slices. */
   ModuleIds restoreObjects(RestoreObjects request) {
     requireCurrentRestore(request.firstTenantId());
     for (byte[] binary : request.binaries()) {
@@ -162,10 +163,13 @@ final class BackupCommands {
     }
     request.tokens().forEach(token -> restoreToken(token, request.savedTenantIds()));
     List<Integer> moduleIds = new ArrayList<>();
-    for (StreamDefinition stream : request.streams()) {
-      restoreStream(stream).definition().modules().forEach(module -> moduleIds.add(module.id()));
+    List<SliceMap> slices = new ArrayList<>();
+    for (StreamDefinition saved : request.streams()) {
+      StreamDefinition stream = restoreStream(saved).definition();
+      stream.modules().forEach(module -> moduleIds.add(module.id()));
+      slices.add(catalog.getPartitioner().getSlices(stream));
     }
-    return new ModuleIds(moduleIds);
+    return new ModuleIds(moduleIds, slices);
   }
 
   Done restoreBindings(RestoreBindings request) {
@@ -238,7 +242,8 @@ final class BackupCommands {
                 modules,
                 subscriptions,
                 true,
-                saved.isHeldAfterLoss()));
+                saved.isHeldAfterLoss(),
+                current.planSlices(current.getPartitioner().getSlices(saved).countSlices())));
     for (String sha256 : stream.listBinaryHashes()) {
       if (!current.isEnabled(ClusterFeature.BLOBS) && current.findBinary(sha256) == null) {
         throw new PawlException(ErrorCode.NOT_FOUND, MISSING_BINARY_MESSAGE);

@@ -122,7 +122,7 @@ final class LossChecker {
 
   /** The pipelines have continued since the losses before cluster version 4, so none is held. */
   private void recordBaseline(Map<Integer, PartitionLoss> reportedByPartition) {
-    int partitionCount = writer.getCatalog().getPartitioner().partitionCount();
+    int partitionCount = writer.getCatalog().getPartitionCount();
     List<PartitionLoss> losses =
         new ArrayList<>(Collections.nCopies(partitionCount, PartitionLoss.createChecked(0)));
     reportedByPartition.forEach(

@@ -101,7 +101,7 @@ final class VersionCollector {
         return;
       }
       usedNumbers.addAll(reply.numbers());
-      if (partition++ < writer.getCatalog().getPartitioner().partitionCount()) {
+      if (partition++ < writer.getCatalog().getPartitionCount()) {
         askPartition(Bytes.EMPTY, 0);
       } else {
         schedule.finishJob(job);

@@ -25,14 +25,15 @@ import dev.pawl.protocol.BackupItem.SavedSequences;
 import dev.pawl.protocol.BackupItem.SavedTotals;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.RestoreItems;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayDeque;
@@ -151,12 +152,13 @@ final class RestoreRequests {
 
   private void checkItem(BackupItem anyItem) {
     requireRestoring(anyItem);
-    Partitioner partitioner = directory.getDefinitions().getPartitioner();
+    SliceMap slices = getRouting(anyItem.streamId()).slices();
     boolean hasEpochs = directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS);
     boolean isValid =
         switch (anyItem) {
           case SavedMark item ->
               Sources.isNamed(item.sourceId())
+                  && slices.hasPartition(partitionId)
                   && item.gaps().size() <= (hasEpochs ? Limits.MAX_GAPS_PER_SOURCE : 0);
           case SavedForwardMark _ -> false;
           case SavedTotals item -> item.streamId() > 0 && item.tenantId() > 0;
@@ -166,15 +168,12 @@ final class RestoreRequests {
                   && item.ranges().length <= KeySequences.MAX_BYTES
                   && (hasEpochs
                       || KeySequences.isRangesOnly(item.ranges(), 0, item.ranges().length))
-                  && partitioner.getPartition(item.getKeyHash()) == partitionId;
+                  && slices.getPartition(item.getKeyHash()) == partitionId;
           case SavedBody item -> {
             RestoredItems.checkBody(item);
             yield isOwnKey(item, item.key()) && item.moduleId() >= 0 && isValidOutputId(item);
           }
-          case SavedForward item ->
-              isOwnKey(item, item.senderKey())
-                  && item.destinationPartition()
-                      == partitioner.getPartition(item.destinationStreamId(), item.key());
+          case SavedForward item -> isOwnKey(item, item.senderKey()) && isValidDestination(item);
         };
     if (!isValid) {
       throw new PawlException(
@@ -186,8 +185,18 @@ final class RestoreRequests {
 
   private boolean isOwnKey(BackupItem item, byte[] key) {
     return key.length <= Limits.MAX_KEY_BYTES
-        && directory.getDefinitions().getPartitioner().getPartition(item.streamId(), key)
-            == partitionId;
+        && getRouting(item.streamId()).getPartition(key) == partitionId;
+  }
+
+  private boolean isValidDestination(SavedForward item) {
+    int partition = item.destinationPartition();
+    return directory.findDefinition(item.destinationStreamId()) == null
+        ? partition >= 1 && partition <= directory.getDefinitions().getPartitionCount()
+        : partition == getRouting(item.destinationStreamId()).getPartition(item.key());
+  }
+
+  private StreamRouting getRouting(int streamId) {
+    return directory.getDefinitions().getStreamRouting(streamId);
   }
 
   private boolean isValidOutputId(SavedBody item) {

@@ -6,6 +6,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.SliceMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ public record ActiveStream(
     boolean hasRollout,
     Tenant tenant,
     ActiveModule[] modules,
+    SliceMap slices,
     StreamDefinition definition) {
   public static final int TOUCH_DEPTH = 3;
 

@@ -1,5 +1,8 @@
 package dev.pawl.engine.directory;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Tenant;
@@ -8,14 +11,19 @@ import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
+import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +75,15 @@ public final class StreamDirectory {
       streamsById.clear();
       tenantsById.values().forEach(this::updateQuotas);
     } else {
-      changes.streamIds().forEach(streamsById::remove);
-      for (int tenantId : changes.tenantIds()) {
+      Set<Integer> tenantIds = new TreeSet<>(changes.tenantIds());
+      for (int streamId : changes.streamIds()) {
+        streamsById.remove(streamId);
+        // A tenant's shares follow the partitions of its streams.
+        Stream.of(definitions, requireNonNull(previous))
+            .flatMap(either -> Stream.ofNullable(either.findStream(streamId)))
+            .forEach(stream -> tenantIds.add(stream.tenantId()));
+      }
+      for (int tenantId : tenantIds) {
         Tenant tenant = tenantsById.get(tenantId);
         if (tenant != null) {
           updateQuotas(tenant);
@@ -186,6 +201,7 @@ public final class StreamDirectory {
             hasRollout,
             tenant,
             modules,
+            definitions.getPartitioner().getSlices(definition),
             definition);
     streamsById.put(streamId, stream);
     return stream;
@@ -206,6 +222,7 @@ public final class StreamDirectory {
 
   private void updateQuotas(Tenant tenant) {
     tenant.setQuotas(getDefinitions().getQuotas(tenant.getId()), scheduler.getNowNanos());
+    tenant.setPartitionCount(getDefinitions().countTenantPartitions(tenant.getId()));
   }
 
   /** Returns a stream, or throws the error of {@link #explainMissing}. */
@@ -226,6 +243,26 @@ public final class StreamDirectory {
       throw new PawlException(ErrorCode.UNAVAILABLE, "stream " + streamId + " is being restored");
     }
     return stream;
+  }
+
+  /** Returns the partition of a key. */
+  public int getPartition(ActiveStream stream, Slice key) {
+    Partitioner partitioner = getDefinitions().getPartitioner();
+    return stream
+        .slices()
+        .getPartition(
+            partitioner.computeKeyHash(
+                stream.id(), key.getArray(), key.getOffset(), key.getLength()));
+  }
+
+  /** Returns the refusal of a key or a request that belongs to another partition. */
+  public Failure describeMoved(ActiveStream stream, int partitionId) {
+    String message =
+        "partition %d does not have the requested keys of stream %d"
+            .formatted(partitionId, stream.id());
+    return getDefinitions().isEnabled(ClusterFeature.SLICES)
+        ? Failure.ofMoved(stream.id(), message)
+        : Failure.of(ErrorCode.INVALID_ARGUMENT, message);
   }
 
   public Failure explainMissing(int streamId) {

@@ -57,8 +57,9 @@ public final class ErasureFeature implements Feature {
     hooks.deadlines.add(
         () -> sweeper.canRunStep() ? loop.scheduler().getNowNanos() : Long.MAX_VALUE);
     RequestRouter requests = term.requests();
-    requests.addForStream(EraseKey.class, EraseKey::streamId, erasures::eraseKey);
-    requests.addForStream(CountForwarded.class, CountForwarded::streamId, erasures::countForwarded);
+    requests.addForDestination(EraseKey.class, EraseKey::streamId, erasures::eraseKey);
+    requests.addForDestination(
+        CountForwarded.class, CountForwarded::streamId, erasures::countForwarded);
     requests.addForStream(
         RecordCompletion.class,
         RecordCompletion::streamId,

@@ -24,7 +24,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.ForwardedCount;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.values.ClusterFeature;
@@ -94,8 +93,8 @@ final class ErasureRequests {
 
   private Task.Progress runStep(Call call, ActiveStream stream, Slice key) {
     checkPendingCount(stream.tenant().getId());
-    Partitioner partitioner = directory.getDefinitions().getPartitioner();
-    boolean isOwner = partitioner.getPartition(stream.id(), key.getArray()) == partitionId;
+
+    boolean isOwner = directory.getPartition(stream, key) == partitionId;
     List<byte[]> instances = isOwner ? findInstances(stream, key) : List.of();
     Slice digest = keyDigest.computeDigest(stream.id(), key.getArray(), 0, key.getLength());
     byte[] sequenceRow =

@@ -61,13 +61,28 @@ public final class RequestRouter {
     }
   }
 
-  /** Like {@link #add}, after checking that the token reaches the request's stream. */
+  /**
+   * Like {@link #add}, after checking that the token reaches the request's stream, and that this
+   * partition has a slice of it.
+   */
   public <R extends PartitionRequest<?>> void addForStream(
       Class<R> type, ToIntFunction<R> streamIdOf, StreamHandler<R> handler) {
     add(
         type,
         (call, request) ->
             handler.handle(call, authorize(call, streamIdOf.applyAsInt(request)), request));
+  }
+
+  /** Like {@link #addForStream}, for a request about the outboxes that send to the stream. */
+  public <R extends PartitionRequest<?>> void addForDestination(
+      Class<R> type, ToIntFunction<R> streamIdOf, StreamHandler<R> handler) {
+    add(
+        type,
+        (call, request) ->
+            handler.handle(
+                call,
+                directory.authorize(streamIdOf.applyAsInt(request), call.getPrincipal()),
+                request));
   }
 
   /**
@@ -119,7 +134,11 @@ public final class RequestRouter {
   }
 
   private ActiveStream authorize(Call call, int streamId) {
-    return directory.authorize(streamId, call.getPrincipal());
+    ActiveStream stream = directory.authorize(streamId, call.getPrincipal());
+    if (!stream.slices().hasPartition(partitionId)) {
+      throw directory.describeMoved(stream, partitionId).toException();
+    }
+    return stream;
   }
 
   private void authorizeScope(Call call, int streamId) {

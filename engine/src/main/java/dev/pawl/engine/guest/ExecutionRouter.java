@@ -5,6 +5,7 @@ import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Router;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.sandbox.api.Trap;
 
@@ -55,10 +56,8 @@ public final class ExecutionRouter implements Router {
     }
     directory.getForwardGraph().addEdge(streamId, destination.id());
     int partition =
-        directory
-            .getDefinitions()
-            .getPartitioner()
-            .getPartition(destination.id(), key.getArray(), key.getOffset(), key.getLength());
+        StreamRouting.of(directory.getDefinitions().getPartitioner(), destination)
+            .getPartition(key.getArray(), key.getOffset(), key.getLength());
     hasSent = true;
     return new Route(destination.id(), partition, hopCount + 1);
   }

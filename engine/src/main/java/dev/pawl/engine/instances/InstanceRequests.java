@@ -176,12 +176,13 @@ public final class InstanceRequests {
   /** Returns the bytes of a key, or throws if this partition cannot have it. */
   public Slice encodeKey(ActiveStream target, String keyText) {
     Slice key = Slice.of(keyText.getBytes(UTF_8));
-    int partition =
-        directory.getDefinitions().getPartitioner().getPartition(target.id(), key.getArray());
-    if (partition != partitionId || key.getLength() > Limits.MAX_KEY_BYTES) {
+    if (key.getLength() > Limits.MAX_KEY_BYTES) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
-          "the key is too long, or does not belong to partition " + partitionId);
+          "the key has %d bytes, but the limit is %d"
+              .formatted(key.getLength(), Limits.MAX_KEY_BYTES));
+    } else if (directory.getPartition(target, key) != partitionId) {
+      throw directory.describeMoved(target, partitionId).toException();
     }
     return key;
   }

@@ -25,8 +25,6 @@ import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.timers.StreamOutages;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.frames.ClientSession;
@@ -144,11 +142,11 @@ final class Intake {
   void onSend(ClientSession session, byte[] frame) {
     Principal principal = session.getPrincipal();
     principal.require(Role.SEND, principal.tenantId());
-    Partitioner partitioner = directory.getDefinitions().getPartitioner();
+    directory.requireRevision(0);
     prefetcher.prefetchBytes(frame, frame.length);
     arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
     while (arriving.advance()) {
-      checkRouting(partitioner, arriving);
+      // It throws at a malformed message, before an earlier one has run.
     }
     SendBatch batch =
         session instanceof ForwardSession
@@ -212,7 +210,8 @@ final class Intake {
         index++) {
       advanceMessage();
       keyHash = chunk.getKeyHash(index);
-      if (producerDeduplicator.isFiltered(stream, message)
+      if (!isOwnKey(stream)
+          || producerDeduplicator.isFiltered(stream, message)
           || !callbacks.findCurrentInstances(stream, keyHash, key)) {
         break;
       }
@@ -243,18 +242,8 @@ final class Intake {
     chunk.clear();
   }
 
-  private void checkRouting(Partitioner partitioner, MessageCursor message) {
-    int partition =
-        partitioner.getPartition(
-            message.getStreamId(),
-            message.getArray(),
-            message.getKeyOffset(),
-            message.getKeyLength());
-    if (partition != partitionId) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "a key of partition " + partition + " was sent to partition " + partitionId);
-    }
+  private boolean isOwnKey(ActiveStream stream) {
+    return directory.getPartition(stream, key) == partitionId;
   }
 
   private void advanceMessage() {
@@ -268,7 +257,10 @@ final class Intake {
       addOutcome(batch, ordinal, Outcome.REJECTED, directory.explainMissing(message.getStreamId()));
       return;
     }
-    Failure violation = MessageLimits.check(message, key);
+    Failure violation =
+        isOwnKey(stream)
+            ? MessageLimits.check(message, key)
+            : directory.describeMoved(stream, partitionId);
     if (violation != null) {
       reject(stream, batch, ordinal, violation);
     } else if (waiting.hasMessages(stream.id())

@@ -63,7 +63,14 @@ public final class IntakeFeature implements Feature {
             watchdog);
     SourceRequests sources =
         new SourceRequests(
-            term.replica(), term.state(), term.log(), loop.directory(), quotas, outages, filters);
+            term.partitionId(),
+            term.replica(),
+            term.state(),
+            term.log(),
+            loop.directory(),
+            quotas,
+            outages,
+            filters);
     LeaderHooks hooks = term.hooks();
     hooks.frameHandlers.add(
         (session, frame) -> {

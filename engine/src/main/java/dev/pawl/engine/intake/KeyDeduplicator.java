@@ -218,7 +218,7 @@ final class KeyDeduplicator implements Deduplicator {
       return false;
     }
     verifiedIds.remove(predecessorId);
-    int partitionCount = directory.getDefinitions().getPartitioner().partitionCount();
+    int partitionCount = directory.getDefinitions().getPartitionCount();
     if (verifiedIds.size() >= Integer.highestOneBit(MAX_VERIFIED_COUNT / partitionCount)) {
       olderVerifiedIds = verifiedIds;
       verifiedIds = new LongHashSet();

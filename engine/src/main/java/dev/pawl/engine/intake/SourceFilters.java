@@ -9,6 +9,7 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.values.SequenceGap;
+import dev.pawl.protocol.values.SliceMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +23,7 @@ record SourceFilters(ProducerSequences marks, SourceGaps gaps, StreamDirectory d
             .computeKeyHash(
                 streamId, message.getArray(), message.getKeyOffset(), message.getKeyLength());
     for (int partitionCount : listEarlierPartitionCounts(streamId)) {
-      int partition = Partitioner.getPartitionAmong(partitionCount, keyHash);
+      int partition = SliceMap.computeRange(partitionCount, keyHash) + 1;
       long filterId = Sources.getFilterId(message.getSourceId(), partitionCount, partition);
       int slot = marks.find(streamId, filterId);
       if (slot != ProducerSequences.NO_SLOT

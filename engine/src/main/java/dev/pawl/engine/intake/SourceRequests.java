@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceRequests {
   private static final int STREAM_MARK_BYTES = 32;
 
+  private final int partitionId;
   private final Replica replica;
   private final PartitionState state;
   private final LeaderLog log;
@@ -53,6 +54,7 @@ final class SourceRequests {
   private final StreamOutages outages;
 
   SourceRequests(
+      int partitionId,
       Replica replica,
       PartitionState state,
       LeaderLog log,
@@ -61,6 +63,7 @@ final class SourceRequests {
       StreamOutages outages,
       SourceFilters filters) {
     this.outages = outages;
+    this.partitionId = partitionId;
     this.replica = replica;
     this.state = state;
     this.log = log;
@@ -148,7 +151,10 @@ final class SourceRequests {
 
   /** Returns a number that changes whenever acknowledged messages may have been lost. */
   private long getHistoryEpoch() {
-    return replica.getHistoryEpoch() + directory.getDefinitions().getRestoreEpoch();
+    Definitions definitions = directory.getDefinitions();
+    // Kafka sources sum these, and must not take an added partition for a loss.
+    boolean isOriginal = partitionId <= definitions.getPartitioner().originalPartitionCount();
+    return replica.getHistoryEpoch() + (isOriginal ? definitions.getRestoreEpoch() : 0);
   }
 
   private static void requireNamedSource(long sourceId, long epoch) {

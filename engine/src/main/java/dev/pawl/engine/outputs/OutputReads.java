@@ -252,7 +252,8 @@ final class OutputReads {
                     lastSequence,
                     startCursor,
                     checkedPosition,
-                    subscriptionId)));
+                    subscriptionId,
+                    definitions.getPartitionCount())));
   }
 
   /** A restore may yet be discarded, and a cursor that passed its outputs would lose them. */

@@ -19,10 +19,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of each stored quota one partition may use: an equal share, or more if the tenant's
- * other partitions leave theirs unused. It asks the catalog's leader for a loan from half of its
- * share on, so that steady growth never waits. A new leader asks again. See
- * journal/resource-pools.md.
+ * How much of each stored quota one partition may use: an equal share among those that have the
+ * tenant's slices, or more if the tenant's other partitions leave theirs unused. It asks the
+ * catalog's leader for a loan from half of its share on, so that steady growth never waits. A new
+ * leader asks again. See journal/resource-pools.md.
  */
 public final class QuotaLoans {
 
@@ -79,13 +79,16 @@ public final class QuotaLoans {
 
   /** Returns this partition's limit, and asks for a loan if the tenant is near its share. */
   long getLimit(Tenant tenant, StoredQuota kind) {
-    return getLimit(new QuotaKey(tenant.getId(), kind), tenant.getQuotas().getLimit(kind));
+    return getLimit(
+        new QuotaKey(tenant.getId(), kind),
+        tenant.getQuotas().getLimit(kind),
+        tenant.getPartitionCount());
   }
 
   /** Returns by how much the tenant exceeds this partition's limit, which may be negative. */
   long getExcess(int tenantId, StoredQuota kind) {
     QuotaKey key = new QuotaKey(tenantId, kind);
-    return getAmount(key) - getLimit(key, getQuota(key));
+    return getAmount(key) - getLimit(key, getQuota(key), countPartitions(key));
   }
 
   private long getQuota(QuotaKey key) {
@@ -93,8 +96,8 @@ public final class QuotaLoans {
     return quotas.getLimit(key.quota());
   }
 
-  private long getLimit(QuotaKey key, long quota) {
-    long share = getShare(quota);
+  private long getLimit(QuotaKey key, long quota, int partitionCount) {
+    long share = Math.ceilDiv(quota, partitionCount);
     Loan loan = getAmount(key) >= share / 2 ? loansByKey.computeIfAbsent(key, Loan::new) : null;
     return loan == null || loan.decision == null
         ? share
@@ -161,7 +164,7 @@ public final class QuotaLoans {
   }
 
   private QuotaUse measureUse(QuotaKey key) {
-    long share = getShare(getQuota(key));
+    long share = Math.ceilDiv(getQuota(key), countPartitions(key));
     return new QuotaUse(key, getAmount(key), Math.max(0, getAmount(key) - share / 2));
   }
 
@@ -173,8 +176,8 @@ public final class QuotaLoans {
     return getAmount(state.getStreams().getTenantUsage(key.tenantId()), key.quota());
   }
 
-  private long getShare(long quota) {
-    return Math.ceilDiv(quota, directory.getDefinitions().getPartitioner().partitionCount());
+  private int countPartitions(QuotaKey key) {
+    return directory.getDefinitions().countTenantPartitions(key.tenantId());
   }
 
   private long getNowNanos() {

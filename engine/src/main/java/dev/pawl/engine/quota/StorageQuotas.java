@@ -128,7 +128,7 @@ public final class StorageQuotas {
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
   public @Nullable Failure checkMessage(ActiveStream stream, Slice key) {
     Tenant tenant = stream.tenant();
-    if (isFarFromEveryLimit(tenant.getQuotas())) {
+    if (isFarFromEveryLimit(tenant)) {
       return null;
     }
     // The keys that run a rollout's version are refused for its dead letters by checkRollouts.
@@ -143,7 +143,7 @@ public final class StorageQuotas {
   /** Returns why the tenant may not store the sequences of one more key, or null. */
   public @Nullable Failure checkNewSequenceRow(Tenant tenant) {
     long limitBytes =
-        Math.max(MIN_SEQUENCE_BYTES, tenant.getQuotas().stateBytes() / getPartitionCount());
+        Math.max(MIN_SEQUENCE_BYTES, tenant.getQuotas().stateBytes() / tenant.getPartitionCount());
     return streams.getTenantUsage(tenant.getId()).getSequenceBytes() < limitBytes
         ? null
         : describeRefusal(
@@ -153,9 +153,10 @@ public final class StorageQuotas {
   }
 
   /** The partition's total is in the CPU cache, and is usually below half of one tenant's share. */
-  private boolean isFarFromEveryLimit(Quotas quotas) {
+  private boolean isFarFromEveryLimit(Tenant tenant) {
+    Quotas quotas = tenant.getQuotas();
     ResourceUsage total = streams.getTotal();
-    long factor = 2L * getPartitionCount();
+    long factor = 2L * tenant.getPartitionCount();
     return volumeLimitBytes == Long.MAX_VALUE
         && memoryLimitBytes == Long.MAX_VALUE
         && getQueuedBytes(total) * factor < quotas.backlogBytes()
@@ -257,7 +258,7 @@ public final class StorageQuotas {
     }
     long tenantBytes = streams.getTenantUsage(stream.tenant().getId()).get(Resource.OUTBOX_BYTES);
     return Math.max(outboxBytes / SHARES_PER_OUTBOX, tenantBytes / OUTBOX_SHARES_PER_TENANT)
-            * getPartitionCount()
+            * stream.tenant().getPartitionCount()
         >= stream.tenant().getQuotas().backlogBytes();
   }
 
@@ -296,7 +297,7 @@ public final class StorageQuotas {
   public boolean hasRoomForRepeatingSender(Tenant tenant) {
     long excessBytes =
         streams.getTenantUsage(tenant.getId()).get(Resource.OUTBOX_BYTES) - REPEATING_SENDER_BYTES;
-    return excessBytes / OUTBOX_SHARES_PER_TENANT * getPartitionCount()
+    return excessBytes / OUTBOX_SHARES_PER_TENANT * tenant.getPartitionCount()
         < tenant.getQuotas().backlogBytes();
   }
 
@@ -304,7 +305,8 @@ public final class StorageQuotas {
   public @Nullable Failure checkNewForwardMark(Tenant tenant) {
     long limit =
         Math.max(
-            tenant.getQuotas().sourceCount(), (long) MIN_STREAM_PAIR_COUNT * getPartitionCount());
+            tenant.getQuotas().sourceCount(),
+            (long) MIN_STREAM_PAIR_COUNT * tenant.getPartitionCount());
     // Receipts count too, and are about as many.
     return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) / 2 < limit
         ? checkMarkMemory(tenant, Resource.FORWARD_MARKS)
@@ -384,7 +386,7 @@ public final class StorageQuotas {
   }
 
   private long getShareBytes(Tenant tenant) {
-    return Math.ceilDiv(tenant.getQuotas().backlogBytes(), getPartitionCount());
+    return Math.ceilDiv(tenant.getQuotas().backlogBytes(), tenant.getPartitionCount());
   }
 
   /** A stream must stop for a later stage, or it would acknowledge what cannot be delivered. */
@@ -608,7 +610,7 @@ public final class StorageQuotas {
 
   /** Failed upgrades may fill half of the partition's share of the dead letters' allowance. */
   public boolean hasRoomForUpgradeDeadLetter(Tenant tenant) {
-    return 2 * getAmount(tenant, StoredQuota.DEAD_LETTER_BYTES) * getPartitionCount()
+    return 2 * getAmount(tenant, StoredQuota.DEAD_LETTER_BYTES) * tenant.getPartitionCount()
         < tenant.getQuotas().backlogBytes();
   }
 
@@ -623,7 +625,7 @@ public final class StorageQuotas {
     }
     long excessBytes = getExcess(tenant, StoredQuota.DEAD_LETTER_BYTES);
     return (extraShareCount == 0
-            || excessBytes * getPartitionCount() / extraShareCount
+            || excessBytes * tenant.getPartitionCount() / extraShareCount
                 >= tenant.getQuotas().backlogBytes())
         && isFull(
             tenant,
@@ -658,10 +660,6 @@ public final class StorageQuotas {
     return held == null ? 0 : held.getUsage().get(resource);
   }
 
-  private int getPartitionCount() {
-    return directory.getDefinitions().getPartitioner().partitionCount();
-  }
-
   private boolean hasReached(Tenant tenant, StoredQuota kind) {
     return hasUsedHalfShare(tenant, kind)
         && getAmount(tenant, kind) >= loans.getLimit(tenant, kind);
@@ -669,7 +667,7 @@ public final class StorageQuotas {
 
   private boolean hasUsedHalfShare(Tenant tenant, StoredQuota kind) {
     long quota = tenant.getQuotas().getLimit(kind);
-    long factor = 2L * getPartitionCount();
+    long factor = 2L * tenant.getPartitionCount();
     return QuotaLoans.getAmount(streams.getTotal(), kind) * factor >= quota
         && getAmount(tenant, kind) * factor >= quota;
   }

@@ -45,6 +45,7 @@ public final class Tenant {
   private final RateLimit lightRate;
   private final RateLimit logRate;
   private Quotas quotas = Quotas.DEFAULT;
+  private int partitionCount = 1;
   private long maxUnsettledFuel;
   private long maxUnsettledMessageCount;
   private long unsettledFuel;
@@ -80,6 +81,15 @@ public final class Tenant {
     lightRate.setRate(LIGHT_FUEL_PER_SECOND);
     logRate = new RateLimit(SECOND_NANOS, nowNanos);
     logRate.setRate(LOG_LINES_PER_SECOND);
+  }
+
+  /** Returns the number of partitions among which its stored quotas are divided. */
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  public void setPartitionCount(int partitionCount) {
+    this.partitionCount = partitionCount;
   }
 
   public void setQuotas(Quotas quotas, long nowNanos) {

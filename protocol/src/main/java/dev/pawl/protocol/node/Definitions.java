@@ -6,6 +6,7 @@ import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import java.util.List;
@@ -31,6 +32,20 @@ public interface Definitions {
   boolean isEnabled(ClusterFeature feature);
 
   Partitioner getPartitioner();
+
+  /** Returns the present count, which includes added partitions. */
+  int getPartitionCount();
+
+  /** Returns how many partitions have a slice of one of the tenant's streams, and at least 1. */
+  int countTenantPartitions(int tenantId);
+
+  /** Also takes the id of a removed stream. */
+  default StreamRouting getStreamRouting(int streamId) {
+    StreamDefinition stream = findStream(streamId);
+    return stream == null
+        ? StreamRouting.ofOriginalSlices(getPartitioner(), streamId)
+        : StreamRouting.of(getPartitioner(), stream);
+  }
 
   @Nullable StreamDefinition findStream(int streamId);
 

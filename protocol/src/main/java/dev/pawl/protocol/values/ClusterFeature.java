@@ -92,7 +92,10 @@ public enum ClusterFeature {
   /** Module versions may have the execution level of this name. */
   THIRD_SCRIPT_ENGINE(4),
   /** Binaries and configurations are files outside the catalog, on the nodes that need them. */
-  BLOBS(5);
+  BLOBS(5),
+
+  /** A stream may have slices in only some partitions, and a cluster may gain partitions. */
+  SLICES(5);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

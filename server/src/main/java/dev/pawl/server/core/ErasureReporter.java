@@ -11,8 +11,10 @@ import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Limits;
@@ -62,14 +64,21 @@ final class ErasureReporter {
   private void reportErasure(Responder responder, RecordErasure request) {
     Catalog catalog = catalogCopy.get().getCatalog();
     if (!catalog.isEnabled(ClusterFeature.RESTORE_LEDGER)
-        || catalog.getPartitioner().getPartition(request.streamId(), request.key())
-            != responder.groupId()) {
+        || !isOwner(catalog, request, responder.groupId())) {
       responder.reply(new Done());
       return;
     }
     catalogCopy
         .get()
         .callLeader(request, responder::reply, failure -> responder.fail(describeFailure(failure)));
+  }
+
+  /** A removed stream has no slices, so each partition asks the catalog, which refuses. */
+  private static boolean isOwner(Catalog catalog, RecordErasure request, int partition) {
+    StreamDefinition stream = catalog.findStream(request.streamId());
+    return stream == null
+        || StreamRouting.of(catalog.getPartitioner(), stream).getPartition(request.key())
+            == partition;
   }
 
   /** The erasure of a removed stream's key cannot succeed, since a restore would not repeat it. */

@@ -3,6 +3,7 @@ package dev.pawl.server.core;
 import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.control.bootstrap.AddressProposals;
 import dev.pawl.control.bootstrap.ClusterBootstrap;
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.ClockService;
@@ -21,6 +22,7 @@ import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.NodeRequest.AwaitCatalog;
 import dev.pawl.protocol.NodeRequest.ConfirmBlobs;
 import dev.pawl.protocol.NodeRequest.FindStream;
+import dev.pawl.protocol.NodeRequest.FindStreamById;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetMachineCounters;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -41,6 +43,7 @@ import dev.pawl.protocol.NodeRequest.StoreBlobs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.StreamDefinition;
 
 /** Passes each authorized {@link NodeRequest} to the part that serves it. Control loop only. */
 final class NodeRequestRouter {
@@ -132,6 +135,7 @@ final class NodeRequestRouter {
           responder.reply(
               Checks.getStream(catalogCopy.getTrustedCatalog(), principal, tenant, stream)
                   .definition());
+      case FindStreamById(int streamId) -> responder.reply(findStream(principal, streamId));
       case GetMachineCounters _ ->
           responder.reply(
               environment
@@ -167,6 +171,19 @@ final class NodeRequestRouter {
           runIfTokenIsCurrent(responder, () -> overrideService.proceedWithout(responder, override));
       case ApplyOverride override -> overrideService.applyOverride(responder, override);
     }
+  }
+
+  private StreamDefinition findStream(Principal principal, int streamId) {
+    Catalog catalog = catalogCopy.getInitializedCatalog();
+    StreamDefinition stream = catalog.findStream(streamId);
+    if (streamId > catalog.getLastStreamId()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "this node's copy of the catalog has no stream with id " + streamId);
+    } else if (stream == null || !principal.canReach(stream.tenantId())) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "there is no stream with id " + streamId);
+    }
+    return stream;
   }
 
   /**

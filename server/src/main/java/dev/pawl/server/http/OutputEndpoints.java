@@ -78,7 +78,10 @@ final class OutputEndpoints {
             .withBudget(new PooledBudget(pools.httpOutputs(), tenantId))
             .withWatcher(client.getWatcher())
             .withStopAtEnd(!exchange.getBooleanParameter("follow", true));
-    int partitionCount = client.getClient().getRouting().partitioner().partitionCount();
+    int partitionCount =
+        streamId == PartitionRequest.ALL_STREAMS
+            ? client.getClient().getRouting().getPartitionCount()
+            : client.getClient().getStreamRouting(streamId).slices().countSlices();
     int unitCount = Math.ceilDiv(partitionCount, Pools.PARTITIONS_PER_STREAM_UNIT);
     pools.httpStreams().acquire(tenantId, unitCount);
     try {

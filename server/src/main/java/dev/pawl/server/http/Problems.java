@@ -75,7 +75,7 @@ final class Problems {
       case SOURCE_MISMATCH, CALLBACK_TRAPPED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
-      case NOT_LEADER, UNAVAILABLE, NOT_INITIALIZED, CLUSTER_MISMATCH ->
+      case NOT_LEADER, UNAVAILABLE, NOT_INITIALIZED, CLUSTER_MISMATCH, MOVED ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;
       // Not 503, which says that the request had no effect.
       case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;

@@ -7,8 +7,8 @@ import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.io.IOException;
@@ -55,9 +55,9 @@ record Workload(
 
   /** Counts the instances that each node owns, from the leaders in {@code status}. */
   Map<Integer, Long> countInstancesByOwner(ClusterStatus status) {
-    Partitioner partitioner = client.getRouting().partitioner();
+    StreamRouting routing = client.getStreamRouting(streamId);
     return history.listKeysWithState().stream()
-        .map(key -> partitioner.getPartition(streamId, key.getBytes(UTF_8)))
+        .map(routing::getPartition)
         .collect(Collectors.groupingBy(status.leaderIdsByGroup()::get, Collectors.counting()));
   }
 

@@ -41,7 +41,7 @@ public final class DeadLetterRemoval {
     this.client = client;
     this.streamId = streamId;
     this.isDiscarded = isDiscarded;
-    int partitionCount = client.getRouting().partitioner().partitionCount();
+    int partitionCount = client.getRouting().getPartitionCount();
     for (String id : ids) {
       int partition =
           id.matches("[1-9][0-9]{0,8}-[0-9]{1,18}")
@@ -88,6 +88,12 @@ public final class DeadLetterRemoval {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startRequest(int partition, String id) {
+    if (!client.getStreamRouting(streamId).slices().hasPartition(partition)) {
+      answers.add(
+          new Answer(
+              partition, Failure.of(ErrorCode.NOT_FOUND, "the stream has no dead letter " + id)));
+      return;
+    }
     long sequence = Long.parseLong(id.substring(id.indexOf('-') + 1));
     client
         .call(partition, new ResubmitDeadLetter(streamId, sequence, isDiscarded))

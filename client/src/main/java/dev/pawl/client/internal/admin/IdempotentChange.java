@@ -1,7 +1,6 @@
 package dev.pawl.client.internal.admin;
 
 import static dev.pawl.client.PawlClient.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
@@ -50,8 +49,7 @@ public record IdempotentChange(PawlClient client, String idempotencyKey, String 
       boolean recordsCompletion,
       Supplier<R> steps,
       Predicate<R> isComplete) {
-    int partition =
-        client.getRouting().partitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
+    int partition = client.getStreamRouting(streamId).getPartition(idempotencyKey);
     RecordCompletion completion = new RecordCompletion(streamId);
     long digest = hashRequest(createPrefix().writeRaw(arguments, 0, arguments.length), completion);
     ChangeId changeId = claimKey(streamId, partition, digest, LOOKUP_POSITION);

@@ -9,6 +9,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.client.RebuildSummary;
 import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.DeadLetters;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.EvictionPage;
@@ -31,6 +32,8 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +44,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the pages of all partitions into one listing, for {@link Admin}. Thread-safe. */
+/** Joins the pages of a stream's partitions into one listing, for {@link Admin}. Thread-safe. */
 public final class Listings {
   private record DeadLetterPosition(int partition, long sequence) {}
 
@@ -67,6 +70,7 @@ public final class Listings {
 
   public void forEachInstance(int streamId, String module, Consumer<Instance> action) {
     forEachPage(
+        streamId,
         token -> new ListInstances(streamId, module, token),
         InstancePage::nextPageToken,
         /* partialEffect= */ null,
@@ -76,6 +80,7 @@ public final class Listings {
   public long evictInstances(ModuleId target, String module) {
     LongAdder count = new LongAdder();
     forEachPage(
+        target.streamId(),
         token -> new EvictInstances(target.streamId(), module, token, target.moduleId()),
         EvictionPage::nextPageToken,
         "the eviction stopped, and may have evicted some instances",
@@ -87,6 +92,7 @@ public final class Listings {
     AtomicReference<MigrationCounts> counts = new AtomicReference<>(MigrationCounts.ZERO);
     try {
       forEachPage(
+          target.streamId(),
           token -> new MigrateInstances(target.streamId(), module, token, target.moduleId()),
           MigrationPage::nextPageToken,
           "the migration stopped, and may have converted some instances",
@@ -121,6 +127,7 @@ public final class Listings {
     AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
 
     forEachPage(
+        target.streamId(),
         new RebuildInstances(
                 target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId(), config)
             ::withPageToken,
@@ -145,11 +152,12 @@ public final class Listings {
   }
 
   /**
-   * Requests every page of every partition, from a few partitions at a time.
+   * Requests every page of each of a stream's partitions, from a few at a time.
    *
    * @param partialEffect what other pages may have done when one fails, or null if they only read
    */
   private <P extends Record> void forEachPage(
+      int streamId,
       Function<byte[], Request<P>> createRequest,
       Function<P, byte[]> getNextToken,
       @Nullable String partialEffect,
@@ -158,12 +166,12 @@ public final class Listings {
     BiFunction<Integer, byte[], PageRead<P>> startRead =
         (partition, pageToken) ->
             new PageRead<>(partition, client.call(partition, createRequest.apply(pageToken)));
-    int partitionCount = getPartitionCount();
+    Iterator<Integer> unread = client.listPartitions(streamId).iterator();
     Queue<PageRead<P>> reads = new ArrayDeque<>();
     boolean hasPage = false;
-    for (int partition = 1; partition <= partitionCount || !reads.isEmpty(); ) {
-      while (partition <= partitionCount && reads.size() < LISTED_PARTITION_CONCURRENCY) {
-        reads.add(startRead.apply(partition++, Bytes.EMPTY));
+    while (unread.hasNext() || !reads.isEmpty()) {
+      while (unread.hasNext() && reads.size() < LISTED_PARTITION_CONCURRENCY) {
+        reads.add(startRead.apply(unread.next(), Bytes.EMPTY));
       }
       PageRead<P> read = reads.remove();
       P page;
@@ -185,14 +193,17 @@ public final class Listings {
   }
 
   public DeadLetterList listDeadLetters(int streamId, @Nullable String pageToken) {
+    BitSet partitions = getPartitions(streamId);
     DeadLetterPosition next =
         pageToken == null
-            ? new DeadLetterPosition(1, 0)
+            ? new DeadLetterPosition(partitions.nextSetBit(0), 0)
             : TextCodec.decode(DeadLetterPosition.class, pageToken, "page token");
+    requirePartition(partitions, next.partition());
     List<DeadLetter> deadLetters = new ArrayList<>();
     long sizeBytes = 0;
-    ReadAhead<DeadLetters> firstPages = new ReadAhead<>(new ListDeadLetters(streamId, 0));
-    while (next.partition() <= getPartitionCount()) {
+    ReadAhead<DeadLetters> firstPages =
+        new ReadAhead<>(partitions, new ListDeadLetters(streamId, 0));
+    while (next.partition() > 0) {
       if (sizeBytes >= DEAD_LETTER_PAGE_BYTES) {
         return new DeadLetterList(deadLetters, TextCodec.encode(DeadLetterPosition.class, next));
       }
@@ -209,22 +220,24 @@ public final class Listings {
       }
       next =
           page.isEmpty()
-              ? new DeadLetterPosition(next.partition() + 1, 0)
+              ? new DeadLetterPosition(partitions.nextSetBit(next.partition() + 1), 0)
               : new DeadLetterPosition(next.partition(), page.get(page.size() - 1).sequence());
     }
     return new DeadLetterList(deadLetters, null);
   }
 
   public InstanceList listInstances(int streamId, String module, @Nullable String pageToken) {
+    BitSet partitions = getPartitions(streamId);
     PageToken next =
         pageToken == null
-            ? new PageToken(1, Bytes.EMPTY)
+            ? new PageToken(partitions.nextSetBit(0), Bytes.EMPTY)
             : TextCodec.decode(PageToken.class, pageToken, "page token");
+    requirePartition(partitions, next.partition());
     List<Instance> instances = new ArrayList<>();
     ReadAhead<InstancePage> firstPages =
-        new ReadAhead<>(new ListInstances(streamId, module, Bytes.EMPTY));
+        new ReadAhead<>(partitions, new ListInstances(streamId, module, Bytes.EMPTY));
     long sizeBytes = 0;
-    while (next.partition() <= getPartitionCount()) {
+    while (next.partition() > 0) {
       if (sizeBytes >= INSTANCE_PAGE_BYTES) {
         return new InstanceList(instances, TextCodec.encode(PageToken.class, next));
       }
@@ -239,13 +252,23 @@ public final class Listings {
         sizeBytes += INSTANCE_OVERHEAD_BYTES + instance.key().length() + instance.state().length;
       }
       byte[] position = page.nextPageToken();
-      next = new PageToken(next.partition() + (position.length == 0 ? 1 : 0), position);
+      next =
+          new PageToken(
+              position.length == 0 ? partitions.nextSetBit(next.partition() + 1) : next.partition(),
+              position);
     }
     return new InstanceList(instances, null);
   }
 
-  private int getPartitionCount() {
-    return client.getRouting().partitioner().partitionCount();
+  private BitSet getPartitions(int streamId) {
+    return client.getStreamRouting(streamId).slices().toPartitionSet();
+  }
+
+  private static void requirePartition(BitSet partitions, int partition) {
+    if (partition < 1 || !partitions.get(partition)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "the page token belongs to another stream");
+    }
   }
 
   /**
@@ -256,17 +279,23 @@ public final class Listings {
   private final class ReadAhead<P extends Record> {
     private final Request<P> request;
     private final Queue<CompletableFuture<P>> reads = new ArrayDeque<>();
+    private final BitSet partitions;
+    private int lastPartition;
     private int depth;
 
-    ReadAhead(Request<P> request) {
+    ReadAhead(BitSet partitions, Request<P> request) {
+      this.partitions = partitions;
       this.request = request;
     }
 
     /** {@code partition} must follow that of the previous call. */
     CompletableFuture<P> take(int partition) {
       depth = Math.min(depth + 1, LISTED_PARTITION_CONCURRENCY);
-      while (reads.size() < depth && partition + reads.size() <= getPartitionCount()) {
-        reads.add(client.call(partition + reads.size(), request));
+      for (int next = partitions.nextSetBit(Math.max(partition, lastPartition + 1));
+          next > 0 && reads.size() < depth;
+          next = partitions.nextSetBit(next + 1)) {
+        reads.add(client.call(next, request));
+        lastPartition = next;
       }
       return reads.remove();
     }

@@ -48,7 +48,7 @@ public record SourceAdmin(PawlClient client, int streamId) {
   private TreeMap<Long, SourceStatus> listPage(long afterId) {
     TreeMap<Long, SourceStatus> page = new TreeMap<>();
     for (ListedSources reply :
-        PawlClient.await(client.callPartitions(new ListSources(streamId, afterId)))) {
+        PawlClient.await(client.callPartitions(streamId, new ListSources(streamId, afterId)))) {
       for (ListedSource source : reply.sources()) {
         String id = HexFormat.of().toHexDigits(source.sourceId());
         page.merge(
@@ -83,7 +83,9 @@ public record SourceAdmin(PawlClient client, int streamId) {
     List<OpenedMarks> fenced =
         PawlClient.await(
             PawlClient.collectEffects(
-                client.startPartitionCalls(new OpenMarks(streamId, sourceId, epoch, null)),
+                client.startCalls(
+                    client.listPartitions(streamId),
+                    new OpenMarks(streamId, sourceId, epoch, null)),
                 partialEffect));
     if (fenced.stream().anyMatch(reply -> reply.highestEpoch() > epoch)) {
       PawlException refusal =
@@ -97,7 +99,8 @@ public record SourceAdmin(PawlClient client, int streamId) {
     }
     try {
       tryReleaseStart(sourceId);
-      PawlClient.await(client.callPartitions(new DeleteSource(streamId, sourceId, epoch)));
+      PawlClient.await(
+          client.callPartitions(streamId, new DeleteSource(streamId, sourceId, epoch)));
     } catch (PawlException e) {
       throw e.toUnknownOutcome(partialEffect);
     }
@@ -121,9 +124,11 @@ public record SourceAdmin(PawlClient client, int streamId) {
   private List<OpenedMarks> readMarks(long sourceId) {
     try {
       // A token that may not delete must not fence a producer either.
-      PawlClient.await(client.call(1, new DeleteSource(streamId, UNUSED, UNUSED)));
+      PawlClient.await(
+          client.call(
+              client.listPartitions(streamId).get(0), new DeleteSource(streamId, UNUSED, UNUSED)));
       return PawlClient.await(
-          client.callPartitions(new OpenMarks(streamId, sourceId, UNUSED, null)));
+          client.callPartitions(streamId, new OpenMarks(streamId, sourceId, UNUSED, null)));
     } catch (PawlException e) {
       throw Retries.describeUnsent(e).toException();
     }

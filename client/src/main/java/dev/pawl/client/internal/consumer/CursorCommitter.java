@@ -9,23 +9,23 @@ import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.Subscriptions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Subscription;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Commits cursors to one subscription, in the partitions where they have advanced. Thread-safe. */
 public final class CursorCommitter {
   private final PawlClient client;
   private final int streamId;
   private final String subscription;
-  private final AtomicLongArray committedSequences;
+  private final Map<Integer, Long> committedSequences = new ConcurrentHashMap<>();
 
   /** Set once, so that no commit reaches another subscription that takes the name. */
   private final AtomicInteger subscriptionId = new AtomicInteger(UNCHECKED);
@@ -34,7 +34,6 @@ public final class CursorCommitter {
     this.client = client;
     this.streamId = streamId;
     this.subscription = subscription;
-    committedSequences = new AtomicLongArray(client.getRouting().partitioner().partitionCount());
   }
 
   public int getSubscriptionId() {
@@ -49,22 +48,25 @@ public final class CursorCommitter {
 
   /** Commits the partitions of {@code shard}, which the cursor must cover. */
   public CompletableFuture<Done> commit(Cursor cursor, Shard shard) {
-    Partitioner partitioner = client.getRouting().partitioner();
-    cursor.requireScope(partitioner, streamId, shard);
-    long[] sequences = cursor.copySequences();
-    int[] indexes =
-        Arrays.stream(shard.listPartitionIndexes(partitioner.partitionCount()))
-            .filter(index -> sequences[index] > committedSequences.get(index))
+    cursor.requireScope(client.getRouting().partitioner(), streamId, shard);
+    int[] partitions =
+        cursor
+            .streamPartitions()
+            .filter(shard::hasPartition)
+            .filter(
+                partition ->
+                    cursor.getSequence(partition) > committedSequences.getOrDefault(partition, 0L))
             .toArray();
-    if (indexes.length == 0) {
+    if (partitions.length == 0) {
       return CompletableFuture.completedFuture(new Done());
     }
     return resolveSubscription()
         .thenCompose(
             resolved ->
                 PawlClient.collectEffects(
-                    Arrays.stream(indexes)
-                        .mapToObj(index -> commitPartition(index, sequences[index]))
+                    Arrays.stream(partitions)
+                        .mapToObj(
+                            partition -> commitPartition(partition, cursor.getSequence(partition)))
                         .toList(),
                     "the cursor may be committed in only some partitions"))
         .thenApply(committed -> new Done());
@@ -72,6 +74,9 @@ public final class CursorCommitter {
 
   /** Commits a cursor of any consumer. One of an earlier subscription of this name is refused. */
   public void commitForeignCursor(Cursor cursor) {
+    if (cursor.streamPartitions().max().orElse(0) > client.getRouting().getPartitionCount()) {
+      client.refreshRouting();
+    }
     int readId = bindSubscription(cursor.decodeSubscriptionId(subscription));
     try {
       PawlClient.await(commit(cursor, cursor.getShard()));
@@ -114,9 +119,13 @@ public final class CursorCommitter {
         .thenApply(Subscriptions::subscriptions);
   }
 
-  private CompletableFuture<Long> commitPartition(int index, long sequence) {
+  private CompletableFuture<Done> commitPartition(int partition, long sequence) {
     return client
-        .call(index + 1, new CommitCursor(streamId, subscription, sequence, getSubscriptionId()))
-        .thenApply(done -> committedSequences.accumulateAndGet(index, sequence, Math::max));
+        .call(partition, new CommitCursor(streamId, subscription, sequence, getSubscriptionId()))
+        .thenApply(
+            done -> {
+              committedSequences.merge(partition, sequence, Math::max);
+              return done;
+            });
   }
 }

@@ -42,7 +42,7 @@ final class PartitionWatch {
   private final Map<Integer, Set<Registration>> registrationsByStreamId;
   private final PawlClient client;
   private final Scheduler scheduler;
-  private final int index;
+  private final int partition;
   private final ReadPacer pacer;
   private final Pool activeReads;
   private final Set<Registration> probes = new HashSet<>();
@@ -54,6 +54,7 @@ final class PartitionWatch {
 
   private long lastCheckMillis;
   private long lastProbeMillis = Threads.getMonotonicMillis();
+  private int readerCount;
   private boolean isWatching;
   private boolean isChecking;
 
@@ -62,15 +63,19 @@ final class PartitionWatch {
       Map<Integer, Set<Registration>> registrationsByStreamId,
       PawlClient client,
       Scheduler scheduler,
-      int index,
+      int partition,
       int partitionCount) {
     this.watcher = watcher;
     this.registrationsByStreamId = registrationsByStreamId;
     this.client = client;
     this.scheduler = scheduler;
-    this.index = index;
+    this.partition = partition;
     pacer = new ReadPacer(partitionCount);
     activeReads = new Pool("reads", Math.max(MIN_ACTIVE_READS, MAX_ACTIVE_READS / partitionCount));
+  }
+
+  void addReader() {
+    readerCount++;
   }
 
   /** Has a waiting read of {@code registration} checked every few seconds. */
@@ -79,6 +84,7 @@ final class PartitionWatch {
   }
 
   void remove(Registration registration) {
+    readerCount--;
     probes.remove(registration);
     uncheckedReads.remove(registration);
     readsByOwnerId.computeIfPresent(
@@ -87,7 +93,7 @@ final class PartitionWatch {
   }
 
   void requestRead(Registration registration, boolean expectsOutputs) {
-    registration.isWaiting[index] = false;
+    registration.isWaiting[registration.getIndex(partition)] = false;
     if (expectsOutputs) {
       readsByOwnerId
           .computeIfAbsent(registration.ownerId, id -> new LinkedHashSet<>())
@@ -100,6 +106,10 @@ final class PartitionWatch {
   }
 
   void readIfBehind(Registration registration) {
+    int index = registration.getIndex(partition);
+    if (index < 0) {
+      return;
+    }
     long cursor = registration.waitingCursors[index];
     boolean hasOutputs = registration.announcedSequences[index] > cursor;
     if (registration.isWaiting[index] && (hasOutputs || unreportedSequence > cursor)) {
@@ -114,7 +124,7 @@ final class PartitionWatch {
   }
 
   private void scheduleWatch(long cursor, long delayMillis) {
-    isWatching = !registrationsByStreamId.isEmpty();
+    isWatching = readerCount > 0;
     if (isWatching) {
       scheduler.executeAfter(() -> sendWatch(cursor), delayMillis);
     }
@@ -124,7 +134,7 @@ final class PartitionWatch {
     long startMillis = Threads.getMonotonicMillis();
     client
         .call(
-            index + 1,
+            partition,
             new WatchOutputs(cursor, ReadPacer.LONG_POLL_MILLIS),
             ReadPacer.LONG_POLL_TIMEOUT)
         .whenComplete((activity, error) -> onWatchEnd(activity, startMillis));
@@ -138,8 +148,11 @@ final class PartitionWatch {
       }
       for (int streamId : activity.streamIds()) {
         for (Registration registration : registrationsByStreamId.getOrDefault(streamId, Set.of())) {
-          registration.announcedSequences[index] = activity.nextCursor();
-          readIfBehind(registration);
+          int index = registration.getIndex(partition);
+          if (index >= 0) {
+            registration.announcedSequences[index] = activity.nextCursor();
+            readIfBehind(registration);
+          }
         }
       }
       if (activity.coversAllStreams()) {
@@ -150,7 +163,7 @@ final class PartitionWatch {
       if (nowMillis - lastProbeMillis >= ReadPacer.LONG_POLL_MILLIS) {
         lastProbeMillis = nowMillis;
         probes.stream()
-            .filter(probe -> probe.isWaiting[index])
+            .filter(probe -> probe.isWaiting[probe.getIndex(partition)])
             .forEach(probe -> requestRead(probe, /* expectsOutputs= */ false));
       }
       scheduleWatch(activity.nextCursor(), pacer.getDelayMillis(startMillis));
@@ -177,9 +190,9 @@ final class PartitionWatch {
         uncheckedReads = new LinkedHashSet<>(); // A hash table never shrinks.
       }
     }
-    List<ReadOutputs> reads = batch.stream().map(it -> it.reader.createRequest(index)).toList();
+    List<ReadOutputs> reads = batch.stream().map(it -> it.reader.createRequest(partition)).toList();
     client
-        .call(index + 1, new WatchOutputs(PartitionRequest.STORED_CURSOR, 0, reads))
+        .call(partition, new WatchOutputs(PartitionRequest.STORED_CURSOR, 0, reads))
         .whenComplete((activity, error) -> onCheckEnd(batch, activity, findOutage(error)));
   }
 
@@ -198,17 +211,17 @@ final class PartitionWatch {
                 idle.startCursor(),
                 idle.checkedPosition(),
                 idle.subscriptionId());
-        batch.get(idle.index()).reader.onIdlePage(index, page);
+        batch.get(idle.index()).reader.onIdlePage(partition, page);
       }
     }
     synchronized (watcher) {
       if (outage != null) {
-        batch.forEach(registration -> registration.reader.onFailure(index, outage));
+        batch.forEach(registration -> registration.reader.onFailure(partition, outage));
         failReads(uncheckedReads, outage);
       } else {
         for (int offset = 0; offset < batch.size(); offset++) {
           if (!idleOffsets.get(offset)) {
-            batch.get(offset).requestRead(index, /* expectsOutputs= */ true);
+            batch.get(offset).requestRead(partition, /* expectsOutputs= */ true);
           }
         }
       }
@@ -245,7 +258,7 @@ final class PartitionWatch {
   private void sendRead(Registration registration) {
     registration
         .reader
-        .startRead(index)
+        .startRead(partition)
         .whenComplete((page, error) -> onReadEnd(registration.ownerId, findOutage(error)));
   }
 
@@ -262,7 +275,7 @@ final class PartitionWatch {
   }
 
   private void failReads(Set<Registration> registrations, PawlException outage) {
-    registrations.forEach(registration -> registration.reader.onFailure(index, outage));
+    registrations.forEach(registration -> registration.reader.onFailure(partition, outage));
     registrations.clear();
   }
 

@@ -6,9 +6,10 @@ import dev.pawl.client.SendCallback;
 import dev.pawl.client.SendStatus;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.routing.StreamRouting;
 
 /** Numbers the messages of an {@link EphemeralSource}. */
-public final class EphemeralSourceState extends Source {
+public final class EphemeralSourceState extends StreamSource {
   /**
    * An idle source partition is renewed early enough for its next message's retries to find the
    * mark.
@@ -20,8 +21,8 @@ public final class EphemeralSourceState extends Source {
    */
   static final long FIRST_OF_BATCH = 0;
 
-  public EphemeralSourceState(Sender sender, int streamId) {
-    super(sender, streamId);
+  public EphemeralSourceState(Sender sender, StreamRouting routing) {
+    super(sender, routing);
   }
 
   @Override

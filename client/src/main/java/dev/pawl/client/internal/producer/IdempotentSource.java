@@ -1,6 +1,5 @@
 package dev.pawl.client.internal.producer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.Message;
@@ -13,6 +12,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.Sha256;
 import dev.pawl.protocol.wire.WireWriter;
@@ -36,7 +36,7 @@ import java.util.function.BiFunction;
  * be older than those marks, which makes partitions refuse it by then. The first attempt's were
  * issued before its claim. A repeat goes back from the current ones by the whole retention.
  */
-public final class IdempotentSource extends Source {
+public final class IdempotentSource extends StreamSource {
   /** A repeat that starts within the retention must have its claim and epochs within the margin. */
   private static final long MAX_CLAIM_TIMEOUT_MILLIS = Sources.EXPIRY_MARGIN_MILLIS * 3 / 4;
 
@@ -47,8 +47,8 @@ public final class IdempotentSource extends Source {
   private final long claimDeadlineMillis;
 
   public IdempotentSource(
-      Sender sender, int streamId, String idempotencyKey, List<Message> messages) {
-    super(sender, streamId);
+      Sender sender, StreamRouting routing, String idempotencyKey, List<Message> messages) {
+    super(sender, routing);
     this.idempotencyKey = idempotencyKey;
     this.messages = messages;
     digest = computeDigest(idempotencyKey, messages);
@@ -61,7 +61,7 @@ public final class IdempotentSource extends Source {
   public CompletableFuture<List<SendResult>> sendBatch(PawlClient client) {
     BatchCallback callback = new BatchCallback(messages.size(), client.findDelegation());
     int submittedCount = 0;
-    int partition = sender.getPartitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
+    int partition = routing.getPartition(idempotencyKey);
     var claim = new ClaimIdempotencyKey(streamId, Sources.getEphemeralId(idempotencyKey), digest);
     RefusalReporter reporter = new RefusalReporter(client, streamId);
     CompletableFuture<Boolean> submission = new CompletableFuture<>();
@@ -127,7 +127,7 @@ public final class IdempotentSource extends Source {
     Map<Integer, CompletableFuture<Long>> issued = new HashMap<>();
     for (Message message : messages) {
       issued.computeIfAbsent(
-          message.getPartition(sender.getPartitioner(), streamId),
+          message.getPartition(routing),
           partition -> issuer.apply(partition, getRemainingTimeout()));
     }
     issued.forEach(

@@ -8,12 +8,13 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.SequenceGap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Compares with the stored sequences, and orders, the messages of a {@link NamedSource}. */
-public final class NamedSourceState extends Source {
+public final class NamedSourceState extends StreamSource {
   /** Bounds the memory for failed messages at about 7 MB. */
   public static final int MAX_UNAPPLIED_COUNT = 100_000;
 
@@ -27,10 +28,13 @@ public final class NamedSourceState extends Source {
   private final long sourceId;
   private final long epoch;
 
-  /** By partition - 1. */
+  /** By the index of their slices. */
   public final List<SourceMark> marks;
 
-  /** By partition - 1: whether the caller has sent a message below the mark, but not the mark's. */
+  /**
+   * By the index of their slices: whether the caller has sent a message below the mark, but not the
+   * mark's.
+   */
   private final boolean[] isReplaying;
 
   /** The total size of the source partitions' {@link UnappliedSequences}. */
@@ -43,13 +47,17 @@ public final class NamedSourceState extends Source {
   private @Nullable Failure fatalFailure;
 
   public NamedSourceState(
-      Sender sender, int streamId, long sourceId, long epoch, List<SourceMark> marks) {
-    super(sender, streamId);
+      Sender sender, StreamRouting routing, long sourceId, long epoch, List<SourceMark> marks) {
+    super(sender, routing);
     this.sourceId = sourceId;
     this.epoch = epoch;
     this.marks = marks;
     isReplaying = new boolean[marks.size()];
     marks.forEach(this::addFilters);
+  }
+
+  public SourceMark getMark(int partition) {
+    return marks.get(getSliceIndex(partition));
   }
 
   @Override
@@ -59,7 +67,7 @@ public final class NamedSourceState extends Source {
 
   @Override
   SourcePartitionState createSourcePartition(int partition) {
-    return new SourcePartitionState(this, partition, sourceId, marks.get(partition - 1).sequence());
+    return new SourcePartitionState(this, partition, sourceId, getMark(partition).sequence());
   }
 
   @Override
@@ -76,8 +84,8 @@ public final class NamedSourceState extends Source {
     if (filterCheck != null) {
       compareWithFilters(filterCheck, sourcePartition, sequence, checksum, message);
     }
-    SourceMark mark = marks.get(sourcePartition.partition - 1);
-    compareWithMark(sourcePartition.partition - 1, mark, sequence, checksum);
+    SourceMark mark = getMark(sourcePartition.partition);
+    compareWithMark(getSliceIndex(sourcePartition.partition), mark, sequence, checksum);
     if (fatalFailure != null) {
       refuse(sourcePartition, sequence, fatalFailure, callback, tag);
     } else if (isSkipped(mark, sequence, message)) {
@@ -132,13 +140,13 @@ public final class NamedSourceState extends Source {
     if (sequence >= mark.sequence() || !SequenceGap.isInAny(mark.gaps(), sequence)) {
       return false;
     }
-    long keyHash = message.computeKeyHash(sender.getPartitioner(), streamId);
+    long keyHash = message.computeKeyHash(routing);
     return mark.filters().stream().noneMatch(filter -> filter.coversMessage(keyHash, sequence));
   }
 
   /** Returns the epoch field of the message that follows {@code previousSequence}. */
   private long getEpoch(SourcePartitionState sourcePartition, long previousSequence) {
-    SourceMark mark = marks.get(sourcePartition.partition - 1);
+    SourceMark mark = getMark(sourcePartition.partition);
     return mark.keepsGaps() && previousSequence == mark.sequence()
         ? epoch | Sources.FIRST_OF_OPEN
         : epoch;
@@ -246,9 +254,7 @@ public final class NamedSourceState extends Source {
     // A group's log may be compacted.
     if ((epoch & Sources.OPEN_ON_DEMAND) == 0) {
       check.awaitFilters(
-          marks.get(sourcePartition.partition - 1).filters(),
-          message.computeKeyHash(sender.getPartitioner(), streamId),
-          sequence);
+          getMark(sourcePartition.partition).filters(), message.computeKeyHash(routing), sequence);
     }
     Long mismatch = check.findMismatch(sequence, checksum);
     if (mismatch != null) {

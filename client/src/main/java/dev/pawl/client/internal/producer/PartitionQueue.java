@@ -353,6 +353,8 @@ final class PartitionQueue {
         router.onFailure(partition, route.nodeId(), rejection);
       } else if (rejection != null && rejection.code() == ErrorCode.SOURCE_EXPIRED) {
         epochs.discard(partition);
+      } else if (rejection != null) {
+        router.getStreamCache().onFailure(rejection);
       }
     }
 

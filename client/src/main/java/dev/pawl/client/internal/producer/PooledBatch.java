@@ -5,6 +5,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.client.StreamMessage;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.routing.StreamRouting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class PooledBatch {
   private final SequencedSourceState sequencedSource;
   private final @Nullable SequencedSend[] sequencedSends;
   private int submittedCount;
+  private final StreamRouting[] routings;
 
   public PooledBatch(
       Sender sender,
@@ -39,6 +41,7 @@ public final class PooledBatch {
     callback = new BatchCallback(messages.size(), delegation);
     sequencedSource = new SequencedSourceState(sender);
     sequencedSends = new SequencedSend[messages.size()];
+    routings = new StreamRouting[messages.size()];
   }
 
   /**
@@ -46,20 +49,8 @@ public final class PooledBatch {
    * producer is closed, the rest are rejected.
    */
   public CompletableFuture<List<SendResult>> submit() {
-    int[] partitions = new int[messages.size()];
-    for (int index = 0; index < partitions.length; index++) {
-      StreamMessage next = messages.get(index);
-      if (next.hasSequence()) {
-        SequencedSend send =
-            sequencedSource.createSend(
-                next.streamId(), next.sequenceEpoch(), next.sequence(), next.message(), callback);
-        sequencedSends[index] = send;
-        partitions[index] = sequencedSource.getPartition(send);
-      } else {
-        partitions[index] = next.message().getPartition(sender.getPartitioner(), next.streamId());
-      }
-    }
     try {
+      int[] partitions = routeMessages();
       while (submittedCount < partitions.length) {
         submitChunk(partitions);
       }
@@ -68,6 +59,24 @@ public final class PooledBatch {
     }
     // A stage that the caller has cancelled or timed out would skip its action.
     return callback.getFuture().whenComplete((results, error) -> releaseSourcePartitions()).copy();
+  }
+
+  private int[] routeMessages() {
+    int[] partitions = new int[messages.size()];
+    for (int index = 0; index < partitions.length; index++) {
+      StreamMessage next = messages.get(index);
+      if (next.hasSequence()) {
+        SequencedSend send =
+            sequencedSource.createSend(
+                next.streamId(), next.sequenceEpoch(), next.sequence(), next.message(), callback);
+        sequencedSends[index] = send;
+        partitions[index] = send.partition;
+      } else {
+        routings[index] = sender.getRouting(next.streamId());
+        partitions[index] = next.message().getPartition(routings[index]);
+      }
+    }
+    return partitions;
   }
 
   private void submitChunk(int[] partitions) {
@@ -99,7 +108,7 @@ public final class PooledBatch {
     SourcePartitionPool.Lease lease = leasesByStreamAndPartition.get(key);
     long indexInBatch = submittedCount;
     if (lease == null) {
-      lease = pool.acquire(next.streamId(), partition);
+      lease = pool.acquire(routings[submittedCount], partition);
       leasesByStreamAndPartition.put(key, lease);
       indexInBatch = EphemeralSourceState.FIRST_OF_BATCH;
     }

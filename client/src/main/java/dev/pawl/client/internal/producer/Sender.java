@@ -10,14 +10,16 @@ import dev.pawl.client.internal.transport.Connection;
 import dev.pawl.client.internal.transport.RandomIds;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.Router;
+import dev.pawl.client.internal.transport.StreamResolver;
 import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -45,6 +47,7 @@ public final class Sender {
   private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the producer is closed");
 
   private final Router router;
+  private final StreamResolver streams;
   private final SourceEpochs epochs;
   private final ProducerOptions options;
   private final long deliveryTimeoutMillis;
@@ -63,7 +66,11 @@ public final class Sender {
 
   private final Linger linger;
   private final BatchPool pool;
+
+  /** Those of the partitions that this producer has sent to. */
   private final List<PartitionQueue> queues = new ArrayList<>();
+
+  private @Nullable PartitionQueue[] queuesByPartition = new PartitionQueue[0];
   private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
   private final Set<Connection> unflushed = new HashSet<>();
   private long submitTimeMillis;
@@ -80,8 +87,9 @@ public final class Sender {
   // Used by the thread only.
   private Completions dueCompletions = new Completions();
 
-  public Sender(Router router, SourceEpochs epochs, ProducerOptions options) {
-    this.router = router;
+  public Sender(StreamResolver streams, SourceEpochs epochs, ProducerOptions options) {
+    this.streams = streams;
+    router = streams.router();
     this.epochs = epochs;
     this.options = options;
     deliveryTimeoutMillis = options.deliveryTimeout().toMillis();
@@ -91,10 +99,6 @@ public final class Sender {
   }
 
   public void start() {
-    for (int partition = 1; partition <= getPartitioner().partitionCount(); partition++) {
-      queues.add(
-          new PartitionQueue(partition, router, epochs, pendingSends, pool, this::postAnswer));
-    }
     thread.start();
   }
 
@@ -102,12 +106,13 @@ public final class Sender {
     pendingSends.enableDelegations();
   }
 
-  public Partitioner getPartitioner() {
-    return router.getRouting().partitioner();
+  /** It may block, so the caller must not have the lock. */
+  public StreamRouting getRouting(int streamId) {
+    return streams.getRouting(streamId);
   }
 
   Integer getOwnerId(int streamId) {
-    return router.getStreamOwners().getOwnerId(streamId);
+    return router.getStreamCache().getOwnerId(streamId);
   }
 
   SourceEpochs getEpochs() {
@@ -135,14 +140,14 @@ public final class Sender {
 
   /** Passes a message to its source, and returns false if it would have to wait and must not. */
   public boolean submit(
-      Source source,
+      StreamSource source,
       long sequence,
       int checksum,
       Message message,
       SendCallback callback,
       long tag,
       boolean mayBlock) {
-    int partition = message.getPartition(getPartitioner(), source.streamId);
+    int partition = message.getPartition(source.routing);
     return submit(source, partition, sequence, checksum, message, callback, tag, mayBlock);
   }
 
@@ -429,7 +434,7 @@ public final class Sender {
    * congested connection equally. Returns when a queue is next due.
    */
   private long transmitQueues(long nowMillis) {
-    int firstIndex = random.nextInt(queues.size());
+    int firstIndex = queues.isEmpty() ? 0 : random.nextInt(queues.size());
     long dueMillis;
     do {
       dueMillis = Long.MAX_VALUE;
@@ -450,6 +455,16 @@ public final class Sender {
   }
 
   private PartitionQueue getQueue(int partition) {
-    return queues.get(partition - 1);
+    if (partition >= queuesByPartition.length) {
+      queuesByPartition =
+          Arrays.copyOf(queuesByPartition, router.getRouting().getPartitionCount() + 1);
+    }
+    PartitionQueue queue = queuesByPartition[partition];
+    if (queue == null) {
+      queue = new PartitionQueue(partition, router, epochs, pendingSends, pool, this::postAnswer);
+      queuesByPartition[partition] = queue;
+      queues.add(queue);
+    }
+    return queue;
   }
 }

@@ -6,7 +6,7 @@ import dev.pawl.client.SendCallback;
 import dev.pawl.client.SendStatus;
 import dev.pawl.client.SequencedSource;
 import dev.pawl.client.internal.transport.Retries;
-import dev.pawl.client.internal.transport.StreamOwners;
+import dev.pawl.client.internal.transport.StreamCache;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Sources;
@@ -58,9 +58,10 @@ public final class SequencedSend implements SendCallback {
 
   final int streamId;
   final long keyHash;
+  public final int partition;
   public final long sequenceEpoch;
 
-  /** See {@link StreamOwners}. */
+  /** See {@link StreamCache}. */
   final Integer ownerId;
 
   private final SequencedSourceState source;
@@ -81,12 +82,14 @@ public final class SequencedSend implements SendCallback {
       SequencedSourceState source,
       int streamId,
       long keyHash,
+      int partition,
       long sequenceEpoch,
       SendCallback callback) {
     this.sequenceEpoch = sequenceEpoch;
     this.source = source;
     this.streamId = streamId;
     this.keyHash = keyHash;
+    this.partition = partition;
     ownerId = source.sender.getOwnerId(streamId);
     this.callback = callback;
   }

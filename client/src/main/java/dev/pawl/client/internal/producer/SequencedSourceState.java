@@ -8,6 +8,8 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.routing.StreamRouting;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class SequencedSourceState extends Source {
 
   private int failedKeyCount;
 
+  /** By partition, and filled on demand. */
+  private @Nullable SourcePartitionState[] sourcePartitions = new SourcePartitionState[0];
+
   public SequencedSourceState(Sender sender) {
     super(sender, PartitionRequest.ALL_STREAMS);
   }
@@ -42,7 +47,7 @@ public final class SequencedSourceState extends Source {
       long tag,
       boolean mayBlock) {
     SequencedSend send = createSend(streamId, sequenceEpoch, sequence, message, callback);
-    return sender.submit(this, getPartition(send), sequence, 0, message, send, tag, mayBlock);
+    return sender.submit(this, send.partition, sequence, 0, message, send, tag, mayBlock);
   }
 
   public SequencedSend createSend(
@@ -51,17 +56,24 @@ public final class SequencedSourceState extends Source {
       throw new IllegalArgumentException(
           "sequence " + sequence + " and sequenceEpoch " + sequenceEpoch + " must not be negative");
     }
-    long keyHash = message.computeKeyHash(sender.getPartitioner(), streamId);
-    return new SequencedSend(this, streamId, keyHash, sequenceEpoch, callback);
-  }
-
-  public int getPartition(SequencedSend send) {
-    return sender.getPartitioner().getPartition(send.keyHash);
+    StreamRouting routing = sender.getRouting(streamId);
+    long keyHash = message.computeKeyHash(routing);
+    return new SequencedSend(
+        this, streamId, keyHash, routing.slices().getPartition(keyHash), sequenceEpoch, callback);
   }
 
   @Override
-  SourcePartitionState createSourcePartition(int partition) {
-    return new SourcePartitionState(this, partition, Sources.SEQUENCED_ID, Sources.NO_SEQUENCE);
+  public SourcePartitionState getSourcePartition(int partition) {
+    if (partition >= sourcePartitions.length) {
+      sourcePartitions = Arrays.copyOf(sourcePartitions, 2 * partition);
+    }
+    SourcePartitionState sourcePartition = sourcePartitions[partition];
+    if (sourcePartition == null) {
+      sourcePartition =
+          new SourcePartitionState(this, partition, Sources.SEQUENCED_ID, Sources.NO_SEQUENCE);
+      sourcePartitions[partition] = sourcePartition;
+    }
+    return sourcePartition;
   }
 
   @Override

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a named source under an epoch above those of its earlier producers.
@@ -22,53 +21,54 @@ import org.jspecify.annotations.Nullable;
  * <p>Each partition fences by itself, and returns its mark with the same commit. An open succeeds
  * only once all have, so no earlier producer applies a message after it.
  *
- * @param name null if only the id is known
+ * @param partitions those of the stream by slice, or all
  */
-public record SourceOpen(PawlClient client, int streamId, long sourceId, @Nullable String name) {
-  /** The partitions' replies, from partition 1 on. */
+public record SourceOpen(
+    PawlClient client, int streamId, List<Integer> partitions, long sourceId, String name) {
+  /** The partitions' replies, in the order of {@code partitions}. */
   public record Opened<R>(long epoch, List<R> replies) {}
 
   private interface PartitionOpen<R> {
-    CompletableFuture<R> start(int partition, long epoch);
+    CompletableFuture<R> start(int index, long epoch);
   }
 
   private static final int MAX_ATTEMPTS = 5;
 
-  /** It issues all epochs, so that a later open has a higher one at once. */
-  private static final int EPOCH_PARTITION = 1;
-
   private static final int NAME_COPY_COUNT = 2;
 
-  public static SourceOpen of(PawlClient client, int streamId, String name) {
-    return new SourceOpen(client, streamId, Sources.getNamedId(name), name);
+  public static SourceOpen of(
+      PawlClient client, int streamId, List<Integer> partitions, String name) {
+    return new SourceOpen(client, streamId, partitions, Sources.getNamedId(name), name);
   }
 
   /** Creates or raises the mark in every partition. */
   public CompletableFuture<Opened<SourceMark>> openAllPartitions() {
     return open(
-        (partition, epoch) -> client.call(partition, createRequest(partition, epoch)),
+        (index, epoch) -> client.call(partitions.get(index), createRequest(index, epoch)),
         SourceMark::epoch);
   }
 
   /** Raises the marks that exist. */
   public CompletableFuture<Opened<OpenedMarks>> openExistingMarks(boolean isRetry) {
     return open(
-        (partition, epoch) ->
-            client.call(partition, new OpenMarks(streamId, sourceId, epoch, name, isRetry)),
+        (index, epoch) ->
+            client.call(
+                partitions.get(index), new OpenMarks(streamId, sourceId, epoch, name, isRetry)),
         OpenedMarks::highestEpoch);
   }
 
-  private OpenSource createRequest(int partition, long epoch) {
+  private OpenSource createRequest(int index, long epoch) {
     boolean keepsName =
-        Math.floorMod((sourceId >> 1) - partition, getPartitionCount()) < NAME_COPY_COUNT;
+        Math.floorMod((sourceId >> 1) - (index + 1), partitions.size()) < NAME_COPY_COUNT;
     return new OpenSource(streamId, sourceId, epoch, keepsName ? name : null);
   }
 
   private <R> CompletableFuture<Opened<R>> open(
       PartitionOpen<R> request, ToLongFunction<R> replyEpoch) {
+    // The first partition issues all epochs, so that a later open has a higher one at once.
     CompletableFuture<Opened<R>> opened =
         client
-            .call(EPOCH_PARTITION, new GetSourceEpoch())
+            .call(partitions.get(0), new GetSourceEpoch())
             .thenCompose(issued -> attemptOpen(request, replyEpoch, issued.elapsedMillis(), 1));
     RefusalReporter reporter = new RefusalReporter(client, streamId);
     reporter.reportWhilePending(opened);
@@ -82,8 +82,8 @@ public record SourceOpen(PawlClient client, int streamId, long sourceId, @Nullab
       int attemptNumber) {
     long epoch = Sources.createNamedEpoch(issuedAtMillis, (int) RandomIds.createLong());
     List<CompletableFuture<R>> replies =
-        IntStream.rangeClosed(1, getPartitionCount())
-            .mapToObj(partition -> request.start(partition, epoch))
+        IntStream.range(0, partitions.size())
+            .mapToObj(index -> request.start(index, epoch))
             .toList();
     return PawlClient.collectEffects(
             replies, "an earlier producer of the source may be fenced in some partitions")
@@ -95,15 +95,10 @@ public record SourceOpen(PawlClient client, int streamId, long sourceId, @Nullab
               } else if (attemptNumber == MAX_ATTEMPTS) {
                 throw new PawlException(
                     ErrorCode.SOURCE_FENCED,
-                    "other producers keep opening the source"
-                        + (name == null ? "" : " '" + name + "'"));
+                    "other producers keep opening the source '" + name + "'");
               }
               long laterMillis = Sources.getIssueTimeMillis(highestEpoch) + 1;
               return attemptOpen(request, replyEpoch, laterMillis, attemptNumber + 1);
             });
-  }
-
-  private int getPartitionCount() {
-    return client.getRouting().partitioner().partitionCount();
   }
 }

@@ -1,6 +1,7 @@
 package dev.pawl.client.internal.producer;
 
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.protocol.routing.StreamRouting;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,15 +21,15 @@ public final class SourcePartitionPool {
   static final class Entry {
     private final EphemeralSourceState source;
 
-    /** For each partition - 1, a stack that is linked by {@link SourcePartitionState#nextIdle}. */
+    /** For each slice, a stack that is linked by {@link SourcePartitionState#nextIdle}. */
     private final @Nullable SourcePartitionState[] idleSourcePartitions;
 
     /** Includes the source partitions in use. */
     private long sizeBytes;
 
-    private Entry(EphemeralSourceState source, int partitionCount) {
+    private Entry(EphemeralSourceState source) {
       this.source = source;
-      idleSourcePartitions = new SourcePartitionState[partitionCount];
+      idleSourcePartitions = new SourcePartitionState[source.routing.slices().countSlices()];
     }
   }
 
@@ -47,20 +48,22 @@ public final class SourcePartitionPool {
   }
 
   /** Returns a source partition that has no pending message. */
-  Lease acquire(int streamId, int partition) {
-    Entry entry = entriesByStreamId.get(streamId);
-    if (entry == null) {
-      int partitionCount = sender.getPartitioner().partitionCount();
-      entry = new Entry(new EphemeralSourceState(sender, streamId), partitionCount);
-      entriesByStreamId.put(streamId, entry);
-      charge(entry, SOURCE_PARTITION_BYTES + 2L * REFERENCE_BYTES * partitionCount);
+  Lease acquire(StreamRouting routing, int partition) {
+    Entry entry = entriesByStreamId.get(routing.streamId());
+    if (entry == null || !entry.source.routing.slices().equals(routing.slices())) {
+      sizeBytes -= entry == null ? 0 : entry.sizeBytes;
+      entry = new Entry(new EphemeralSourceState(sender, routing));
+      entriesByStreamId.put(routing.streamId(), entry);
+      charge(
+          entry, SOURCE_PARTITION_BYTES + 2L * REFERENCE_BYTES * entry.idleSourcePartitions.length);
     }
-    SourcePartitionState sourcePartition = entry.idleSourcePartitions[partition - 1];
+    int index = entry.source.getSliceIndex(partition);
+    SourcePartitionState sourcePartition = entry.idleSourcePartitions[index];
     if (sourcePartition == null) {
       charge(entry, SOURCE_PARTITION_BYTES);
       return new Lease(entry, entry.source.createSourcePartition(partition));
     }
-    entry.idleSourcePartitions[partition - 1] = sourcePartition.nextIdle;
+    entry.idleSourcePartitions[index] = sourcePartition.nextIdle;
     sourcePartition.nextIdle = null;
     return new Lease(entry, sourcePartition);
   }
@@ -69,8 +72,9 @@ public final class SourcePartitionPool {
   record Lease(Entry entry, SourcePartitionState sourcePartition) {
     /** Returns the source partition, which must have no pending message. */
     void release() {
-      sourcePartition.nextIdle = entry.idleSourcePartitions[sourcePartition.partition - 1];
-      entry.idleSourcePartitions[sourcePartition.partition - 1] = sourcePartition;
+      int index = entry.source.getSliceIndex(sourcePartition.partition);
+      sourcePartition.nextIdle = entry.idleSourcePartitions[index];
+      entry.idleSourcePartitions[index] = sourcePartition;
     }
   }
 

@@ -92,6 +92,7 @@ public record RoutedCallEnvironment(
         if (groupId != Frames.NO_GROUP && Retries.isRetriable(failure.code())) {
           router.onFailure(groupId, nodeId, failure);
         }
+        router.getStreamCache().onFailure(failure);
         handler.onFailure(router.explainFailure(failure));
       }
     };

@@ -43,7 +43,7 @@ public final class Router {
   private final AtomicReference<@Nullable SignedEpoch> newestEpoch = new AtomicReference<>();
   private final Map<String, Endpoint> endpointsByAddress = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> leaderIdsByGroup = new ConcurrentHashMap<>();
-  private final StreamOwners streamOwners = new StreamOwners();
+  private final StreamCache streamCache = new StreamCache();
   private final LeaderProbes probes = new LeaderProbes();
   private final AtomicInteger rotation = new AtomicInteger();
   private final DialOrder dialOrder = new DialOrder(RandomIds.createLong());
@@ -63,8 +63,8 @@ public final class Router {
     return loop.getLinkQuality();
   }
 
-  public StreamOwners getStreamOwners() {
-    return streamOwners;
+  public StreamCache getStreamCache() {
+    return streamCache;
   }
 
   public Routing getRouting() {

@@ -13,13 +13,14 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Resolves a stream's name, also while the catalog has no leader. Thread-safe.
  *
  * <p>It then reads a node's copy, which may lack a stream, have a removed namesake, or have
- * outdated modules. A removal or deploy that succeeded is in force on every partition, so any one
- * of them can correct the last two cases.
+ * outdated modules. A removal or deploy that succeeded is in force on all of the stream's
+ * partitions, so any one of them can correct the last two cases.
  */
 public final class StreamFinder {
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(500);
@@ -27,8 +28,8 @@ public final class StreamFinder {
   private final PawlClient client;
   private final Duration timeout;
 
-  /** The partition to ask next. It changes only when that partition does not answer. */
-  private volatile int nextPartition = 1;
+  /** The index of the slice to ask next. It changes only when a partition does not answer. */
+  private volatile int nextIndex;
 
   public StreamFinder(PawlClient client, Duration timeout) {
     this.client = client;
@@ -57,15 +58,18 @@ public final class StreamFinder {
     return await(client.call(Routing.CATALOG_GROUP, describe));
   }
 
-  /** Asks the partitions in turn until one answers, and throws its error if it has one. */
+  /** Asks the stream's partitions in turn until one answers, and throws its error if it has one. */
   private CheckedStream checkStream(int streamId) {
     long startNanos = System.nanoTime();
-    int partition = nextPartition;
+    List<Integer> partitions = client.listPartitions(streamId);
+    int index = nextIndex % partitions.size();
     while (true) {
       try {
         return await(
             client.call(
-                partition, new CheckStream(streamId), client.extendTimeout(LEADER_TIMEOUT)));
+                partitions.get(index),
+                new CheckStream(streamId),
+                client.extendTimeout(LEADER_TIMEOUT)));
       } catch (PawlException e) {
         if (!Retries.isRetriable(e.getCode())
             || client.isClosed()
@@ -73,8 +77,8 @@ public final class StreamFinder {
           throw e;
         }
       }
-      partition = partition % client.getRouting().partitioner().partitionCount() + 1;
-      nextPartition = partition;
+      index = (index + 1) % partitions.size();
+      nextIndex = index;
     }
   }
 }
