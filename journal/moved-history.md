@@ -41,4 +41,12 @@ Its first version demanded that an ascending read reaches the end from wherever 
 The simulator's `TenantHistoryMonitor` failed 3 of 200 seeds by its own fault. It expected every entry that the replica had ever appended, including uncommitted ones before a snapshot, which a whole chunk had hidden.
 It now follows the terms back from the last entry. That is stricter too, since it expects the entries that a replica has only copied.
 
+| Planted bug | Fails |
+|---|---|
+| A read crosses deleted entries although the tenant has lost some | All 12 seeds of the property. Simulator seeds 6, 19, 23, 31 and 33 of 60 |
+| An evicted chunk claims that its heavy tenants have no parts | 11 seeds of the property |
+| A source claims that every tenant is complete | All 12 seeds, and `ownerThatWasHeavyAfterAMoveGetsNoOlderParts` |
+
+The main sources gain 1,179 lines and lose 182.
+
 On real processes, with `history-mib=64`, a tenant's 63 instances were rebuilt after a burst of 150 MB, after all three disks were replaced, after another burst, and after replacing them again. The bursting tenant's rebuild failed each time, as it should.
