@@ -500,6 +500,12 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /** {@code disconnectedClients} has the hosts and tokens of the first few. */
   record ClusterUpgraded(int previousVersion, int version, List<String> disconnectedClients) {}
 
+  /** Adds empty partitions until there are {@code totalCount}. It cannot be undone. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record AddPartitions(int totalCount) implements CatalogRequest<PartitionsAdded> {}
+
+  record PartitionsAdded(int previousCount, int count) {}
+
   /**
    * Creates tenants that nothing but a restore can use until {@link FinishRestore}, and reserves
    * ids for each of {@code origins}. It first removes the tenants of an unfinished restore.

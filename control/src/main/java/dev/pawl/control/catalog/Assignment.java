@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * @param abandoned nodes of earlier targets since then, which may have become voters
  * @param retained nodes of moves that have settled, which stay as learners until the voters have
  *     copied their history
+ * @param firstEpoch the history epoch in which the group starts. A replica in an earlier one
+ *     belongs to a partition with the same id, which the catalog has lost
  */
 public record Assignment(
     int groupId,
@@ -27,7 +29,8 @@ public record Assignment(
     List<Integer> settled,
     long settledVersion,
     List<Integer> abandoned,
-    List<Integer> retained)
+    List<Integer> retained,
+    long firstEpoch)
     implements Row {
 
   public Assignment(
@@ -37,7 +40,13 @@ public record Assignment(
       List<Integer> settled,
       long settledVersion,
       List<Integer> abandoned) {
-    this(groupId, version, target, settled, settledVersion, abandoned, List.of());
+    this(groupId, version, target, settled, settledVersion, abandoned, List.of(), 0);
+  }
+
+  public static Assignment ofNewPartition(
+      int partition, long catalogVersion, List<Integer> target, long firstEpoch) {
+    return new Assignment(
+        partition, catalogVersion, target, List.of(), 0, List.of(), List.of(), firstEpoch);
   }
 
   public boolean isNew() {
@@ -63,7 +72,8 @@ public record Assignment(
    * the catalog has lost may have put its replicas on any nodes.
    */
   public boolean isReissued() {
-    return EpochStart.getEpochOfVersion(version) > EpochStart.getEpochOfVersion(settledVersion);
+    return !isNew()
+        && EpochStart.getEpochOfVersion(version) > EpochStart.getEpochOfVersion(settledVersion);
   }
 
   public SettledMembership getSettledMembership() {
@@ -112,7 +122,8 @@ public record Assignment(
         settled,
         settledVersion,
         newAbandoned,
-        retained);
+        retained,
+        firstEpoch);
   }
 
   /**
@@ -123,17 +134,24 @@ public record Assignment(
   Assignment reissue(long catalogVersion, boolean mayHaveStarted) {
     List<Integer> voterIds = isNew() && mayHaveStarted ? target : settled;
     return new Assignment(
-        groupId, catalogVersion, target, voterIds, settledVersion, abandoned, retained);
+        groupId, catalogVersion, target, voterIds, settledVersion, abandoned, retained, firstEpoch);
   }
 
   /** Returns this settled assignment as a move to its own nodes, some of which no longer vote. */
   public Assignment unsettle(long catalogVersion) {
     return new Assignment(
-        groupId, catalogVersion, target, settled, settledVersion, settled, retained);
+        groupId, catalogVersion, target, settled, settledVersion, settled, retained, firstEpoch);
   }
 
   public Assignment settle(long catalogVersion, List<Integer> retainedIds) {
     return new Assignment(
-        groupId, catalogVersion, target, target, catalogVersion, List.of(), retainedIds);
+        groupId,
+        catalogVersion,
+        target,
+        target,
+        catalogVersion,
+        List.of(),
+        retainedIds,
+        firstEpoch);
   }
 }

@@ -184,7 +184,9 @@ public final class Transaction {
       case TakeoverRow _ -> false;
       case LossesRow _, IncarnationsRow _, LedgerRow _, CertificatesRow _ -> false;
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
-      case ClusterRow _, CountersRow _, NodeRow _, Assignment _, ConnectorRow _ -> false;
+      case Assignment assignment ->
+          !before.isEmpty() && assignment.groupId() > before.getPartitionCount();
+      case ClusterRow _, CountersRow _, NodeRow _, ConnectorRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;
     };

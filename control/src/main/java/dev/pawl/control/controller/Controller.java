@@ -70,6 +70,7 @@ public final class Controller {
   private @Nullable CompletableFuture<RepairForecast> forecast;
 
   private long planDueMillis;
+  private int partitionCount;
 
   /**
    * Starts the controller.
@@ -90,9 +91,7 @@ public final class Controller {
     this.maxMovesPerNode = config.maxMovesPerNode();
     this.catalogStatus = catalogStatus;
     monitor = new NodeMonitor(timers, config.replaceAfterMillis());
-    leaderBalancer =
-        new LeaderBalancer(
-            timers, planExecutor, writer.getCatalog().getPartitionCount(), monitor::isUp);
+    leaderBalancer = new LeaderBalancer(timers, planExecutor, monitor::isUp);
     planDueMillis = timers.getMonotonicMillis() + PLAN_DELAY_MILLIS;
     Runnable inviteSilentNodes =
         () ->
@@ -131,8 +130,7 @@ public final class Controller {
             genesis.partitioner().originalPartitionCount(),
             identity.loopCount());
     for (int index = 0; index < layout.size(); index++) {
-      transaction.put(
-          new Assignment(index + 1, version, layout.get(index), List.of(), 0, List.of()));
+      transaction.put(Assignment.ofNewPartition(index + 1, version, layout.get(index), 0));
     }
   }
 
@@ -149,6 +147,11 @@ public final class Controller {
     if (!cluster.equals(catalog.getCluster())) {
       transaction.put(cluster);
     }
+  }
+
+  /** Returns the nodes as placement sees them now. */
+  public List<Candidate> classifyNodes() {
+    return writer.getCatalog().getNodes().stream().map(monitor::classify).toList();
   }
 
   public void onReport(int nodeId, ControlMessage.Report report) {
@@ -322,10 +325,17 @@ public final class Controller {
     }
   }
 
-  /** Returns the planned layout, or null while a change to the nodes awaits a new one. */
+  /**
+   * Returns the planned layout, or null while a change to the nodes or partitions awaits a new one.
+   */
   private @Nullable List<List<Integer>> updatePlan(Catalog catalog) {
     List<Candidate> latest = catalog.getNodes().stream().map(monitor::classify).toList();
-    if (plan != null && !latest.equals(candidates)) {
+    boolean hasNewPartitions = partitionCount != catalog.getPartitionCount();
+    if (hasNewPartitions) {
+      partitionCount = catalog.getPartitionCount();
+      leaderBalancer.setPartitionCount(partitionCount);
+    }
+    if (plan != null && (hasNewPartitions || !latest.equals(candidates))) {
       plan.cancel(false);
       plan = null;
       forecast = null;

@@ -40,24 +40,33 @@ final class LeaderBalancer {
   private final Executor planExecutor;
   private final IntPredicate isNodeUp;
   private final LateNodes lateNodes = new LateNodes();
-  private final long[] intakeBytesByGroup;
-  private final double[] bytesPerSecondByGroup;
+  private long[] intakeBytesByGroup = {};
+  private double[] bytesPerSecondByGroup = {};
   private long intervalStartMillis;
   private boolean hasNewLayout;
   private @Nullable RepairForecast balancedForecast;
   private @Nullable Plan plan;
 
-  LeaderBalancer(Timers timers, Executor planExecutor, int partitionCount, IntPredicate isNodeUp) {
+  LeaderBalancer(Timers timers, Executor planExecutor, IntPredicate isNodeUp) {
     this.isNodeUp = isNodeUp;
     this.timers = timers;
     this.planExecutor = planExecutor;
-    intakeBytesByGroup = new long[partitionCount + 1];
-    bytesPerSecondByGroup = new double[partitionCount + 1];
     intervalStartMillis = timers.getMonotonicMillis();
   }
 
+  void setPartitionCount(int partitionCount) {
+    hasNewLayout |= intakeBytesByGroup.length > 0;
+    intakeBytesByGroup = Arrays.copyOf(intakeBytesByGroup, partitionCount + 1);
+    bytesPerSecondByGroup = Arrays.copyOf(bytesPerSecondByGroup, partitionCount + 1);
+  }
+
   void onReport(int nodeId, ControlMessage.Report report) {
-    report.loads().forEach(load -> intakeBytesByGroup[load.partition()] += load.intakeBytes());
+    for (ControlMessage.Load load : report.loads()) {
+      // A node can still have a partition that the catalog has lost.
+      if (load.partition() < intakeBytesByGroup.length) {
+        intakeBytesByGroup[load.partition()] += load.intakeBytes();
+      }
+    }
     lateNodes.onReport(nodeId, report.lateness());
   }
 

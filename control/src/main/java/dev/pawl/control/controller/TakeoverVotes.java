@@ -54,7 +54,9 @@ public final class TakeoverVotes {
 
   static void castVotes(Transaction transaction, List<TakeoverRequest> requests) {
     for (TakeoverRequest request : requests) {
-      if (getArbiter(transaction.getCatalog(), request.partition()).grants(request)) {
+      Catalog catalog = transaction.getCatalog();
+      if (request.partition() <= catalog.getPartitionCount()
+          && getArbiter(catalog, request.partition()).grants(request)) {
         LOG.info(
             "Voting for node {} in term {} of partition {}, instead of the silent node {}",
             request.candidateId(),

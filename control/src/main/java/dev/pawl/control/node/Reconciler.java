@@ -7,6 +7,7 @@ import dev.pawl.control.controller.TakeoverVotes;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
+import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.replication.ReplicaStatus;
@@ -96,14 +97,27 @@ public final class Reconciler {
       getAssignments(catalog)
           .filter(assignment -> recoveredGroupIds.contains(assignment.groupId()))
           .forEach(this::openReplica);
+      // This copy may predate an added partition. Higher ids are the node's own logs.
+      recoveredGroupIds.stream()
+          .filter(id -> id > catalog.getPartitionCount() && id <= InitCluster.MAX_PARTITION_COUNT)
+          .filter(this::isOnThisLoop)
+          .sorted()
+          .forEach(host::openGroup);
     }
     if (isCurrent) {
+      int knownCount = currentCatalog.getPartitionCount();
       currentCatalog = catalog;
       if (reconciledRoutingRevision != catalog.getCounters().routingRevision()) {
+        host.getGroupIds().stream().filter(this::isOfLostPartition).forEach(this::removeReplica);
         getAssignments(catalog).forEach(this::reconcile);
         host.setArbiters(partition -> TakeoverVotes.getArbiter(currentCatalog, partition));
         if (isInitialBoot && reconciledRoutingRevision == 0) {
           host.getGroupIds().forEach(host::markIntact);
+        } else if (knownCount > 0) {
+          // These were added during this boot, so the node has had no replica of them.
+          host.getGroupIds().stream()
+              .filter(id -> id > knownCount && catalog.getAssignment(id).isNew())
+              .forEach(host::markIntact);
         }
         reconciledRoutingRevision = catalog.getCounters().routingRevision();
       }
@@ -250,14 +264,11 @@ public final class Reconciler {
   private void reconcile(Assignment assignment) {
     int partition = assignment.groupId();
     if (!isNeeded(assignment)) {
-      hostedByPartition.remove(partition);
-      if (host.hasGroup(partition)) {
-        host.removeGroup(partition);
-      }
+      removeReplica(partition);
       return;
     }
     if (assignment.isNew()) {
-      host.bootstrapGroup(partition, assignment.target());
+      host.bootstrapGroup(partition, assignment.target(), assignment.firstEpoch());
     } else if (!host.hasGroup(partition)) {
       openReplica(assignment);
     }
@@ -273,6 +284,23 @@ public final class Reconciler {
       hosted.returnDelayMillis = 0;
     }
     hosted.assignment = assignment;
+  }
+
+  private void removeReplica(int partition) {
+    hostedByPartition.remove(partition);
+    if (host.hasGroup(partition)) {
+      host.removeGroup(partition);
+    }
+  }
+
+  /** An accepted loss of the catalog can lose an added partition, whose id is then used again. */
+  private boolean isOfLostPartition(int partition) {
+    if (partition > currentCatalog.getPartitionCount()) {
+      return true;
+    }
+    ReplicaStatus status = host.getStatus(partition);
+    return status.term() > 0
+        && status.getHistoryEpoch() < currentCatalog.getAssignment(partition).firstEpoch();
   }
 
   /** A replica that a lost move has put here may be needed to move the group back. */
@@ -291,7 +319,7 @@ public final class Reconciler {
 
   /** A lost move may have made this node a voter, without whose answer the group cannot recover. */
   private void openIfReissued(int partition) {
-    if (currentCatalog.isEmpty() || host.hasGroup(partition)) {
+    if (partition > currentCatalog.getPartitionCount() || host.hasGroup(partition)) {
       return;
     }
     Assignment assignment = currentCatalog.getAssignment(partition);
@@ -311,6 +339,10 @@ public final class Reconciler {
 
   private Stream<Assignment> getAssignments(Catalog catalog) {
     return catalog.getAssignments().stream()
-        .filter(assignment -> Loops.getLoopIndex(assignment.groupId(), loopCount) == loopIndex);
+        .filter(assignment -> isOnThisLoop(assignment.groupId()));
+  }
+
+  private boolean isOnThisLoop(int groupId) {
+    return Loops.getLoopIndex(groupId, loopCount) == loopIndex;
   }
 }

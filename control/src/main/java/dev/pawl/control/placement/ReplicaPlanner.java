@@ -3,6 +3,7 @@ package dev.pawl.control.placement;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,7 +96,24 @@ public final class ReplicaPlanner {
     if (nodes.stream().allMatch(node -> node.isAvailable() || node.isEvicted())) {
       planner.balanceReplicas();
     }
-    return planner.layout.stream()
+    return planner.getNodeIds();
+  }
+
+  /** Returns {@code current}, followed by new partitions up to {@code totalCount}. */
+  public static List<List<Integer>> planAddedPartitions(
+      List<Candidate> nodes, List<List<Integer>> current, int totalCount, int loopCount) {
+    ReplicaPlanner planner = new ReplicaPlanner(nodes, current, loopCount);
+    while (planner.layout.size() < totalCount) {
+      planner.layout.add(new ArrayList<>());
+      planner.repairPartition(planner.layout.size() - 1);
+      // Varies the first leader, until the controller balances them.
+      Collections.rotate(planner.layout.getLast(), planner.layout.size());
+    }
+    return planner.getNodeIds();
+  }
+
+  private List<List<Integer>> getNodeIds() {
+    return layout.stream()
         .map(hosts -> hosts.stream().map(host -> host.node.id()).toList())
         .toList();
   }

@@ -9,6 +9,7 @@ import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.placement.Candidate;
 import dev.pawl.control.revisions.NodeBarrier;
 import dev.pawl.control.revisions.PartitionPoller;
 import dev.pawl.control.revisions.RevisionBarrier;
@@ -25,6 +26,7 @@ import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.AddPartitions;
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CatalogVersion;
@@ -88,6 +90,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +116,7 @@ public final class CatalogService {
   private final BlobStager stager;
   private final BinaryRequests binaries;
   private final NodeProbe nodeProbe;
+  private final Supplier<List<Candidate>> classifyNodes;
   private final RevisionRounds rounds;
   private final RevisionPropagator revisionPropagator;
   private final ChangeExecutor changes;
@@ -130,7 +134,9 @@ public final class CatalogService {
       PeerMessenger peers,
       ModuleValidator validator,
       BlobStager stager,
-      NodeProbe nodeProbe) {
+      NodeProbe nodeProbe,
+      Supplier<List<Candidate>> classifyNodes) {
+    this.classifyNodes = classifyNodes;
     this.writer = writer;
     this.peers = peers;
     this.clock = clock;
@@ -325,6 +331,8 @@ public final class CatalogService {
               drain.nodeIds(), drain.isDraining() ? NodeState.DRAINING : NodeState.ACTIVE);
       case RemoveNodes remove -> nodes.setStates(remove.nodeIds(), NodeState.LEAVING);
       case SetNodeAddress move -> nodes.setAddress(move.nodeId(), move.address());
+      case AddPartitions(int totalCount) ->
+          PartitionGrowth.addPartitions(transaction, totalCount, classifyNodes.get());
       case ListNodes _ -> nodes.listNodes();
       case ExportCatalog _ -> backups.exportCatalog();
       case RecordErasure erasure ->

@@ -84,7 +84,7 @@ public interface Definitions {
 
   /** Returns how far the start of a partition's {@code historyEpoch} has been checked. */
   default PartitionLoss.Stage getLossStage(int partition, long historyEpoch) {
-    if (historyEpoch == 0 || getLosses().isEmpty()) {
+    if (historyEpoch == 0 || partition > getLosses().size()) {
       return PartitionLoss.Stage.CHECKED;
     }
     PartitionLoss loss = getLosses().get(partition - 1);
@@ -93,7 +93,7 @@ public interface Definitions {
 
   /** Returns whether {@code partition} is known to have lost the entry of {@code position}. */
   default boolean isPositionLost(int partition, long position) {
-    return !getLosses().isEmpty() && getLosses().get(partition - 1).isLost(position);
+    return partition <= getLosses().size() && getLosses().get(partition - 1).isLost(position);
   }
 
   default boolean isRestoring(int streamId) {

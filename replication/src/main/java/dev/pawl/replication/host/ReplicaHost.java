@@ -14,6 +14,7 @@ import dev.pawl.replication.loop.HostContext;
 import dev.pawl.replication.loop.Scheduler;
 import dev.pawl.replication.quorum.Arbiter;
 import dev.pawl.replication.quorum.DiskEvidence;
+import dev.pawl.replication.quorum.HistoryEpochs;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.quorum.OperatorOverride;
 import dev.pawl.replication.quorum.SettledMembership;
@@ -107,6 +108,15 @@ public final class ReplicaHost {
   public void bootstrapGroup(int groupId, List<Integer> initialVoters) {
     requireVoters(initialVoters);
     getOrOpenGroup(groupId).log.saveInitialVoters(List.copyOf(initialVoters));
+  }
+
+  /** Like {@link #bootstrapGroup(int, List)}, for a group that starts in {@code firstEpoch}. */
+  public void bootstrapGroup(int groupId, List<Integer> initialVoters, long firstEpoch) {
+    bootstrapGroup(groupId, initialVoters);
+    Group group = getGroup(groupId);
+    if (group.getTerm() < HistoryEpochs.getFirstTerm(firstEpoch)) {
+      group.adoptTerm(HistoryEpochs.getFirstTerm(firstEpoch));
+    }
   }
 
   /**

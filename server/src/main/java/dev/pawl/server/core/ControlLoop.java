@@ -569,6 +569,14 @@ final class ControlLoop implements NodeLoop {
                       VersionCheck.findRefusal(catalogCopy.getCatalog(), statuses)
                           .ifPresentOrElse(onFailure, onJoinable),
                   onFailure);
+      Controller controller =
+          new Controller(
+              writer,
+              settings.control(),
+              timers,
+              environment.getBackgroundExecutor(),
+              ControlLoop.this::getCatalogStatus,
+              clusterBootstrap::invite);
       leadership =
           new Leadership(
               new CatalogService(
@@ -584,14 +592,9 @@ final class ControlLoop implements NodeLoop {
                       blobs,
                       peers,
                       () -> getCatalogStatus().membership()),
-                  probe),
-              new Controller(
-                  writer,
-                  settings.control(),
-                  timers,
-                  environment.getBackgroundExecutor(),
-                  ControlLoop.this::getCatalogStatus,
-                  clusterBootstrap::invite));
+                  probe,
+                  controller::classifyNodes),
+              controller);
     }
 
     @Override
