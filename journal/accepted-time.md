@@ -3,7 +3,7 @@
 ## Problem
 
 Nodes followed a forward jump once it had lasted for 10 minutes, or after any one restart (known/08). Recorded time never decreases, so a wrong jump fired every timer and stayed.
-[The last round](bug-known-08.md) showed that no node can tell a wrong jump from a correction. But ignoring a right jump can be undone, and following a wrong one cannot. So the node ignores it, the status says so, and `cluster accept-time` is the second source of time.
+[The last round](bugs/known-08.md) showed that no node can tell a wrong jump from a correction. But ignoring a right jump can be undone, and following a wrong one cannot. So the node ignores it, the status says so, and `cluster accept-time` is the second source of time.
 
 ## What could still leak a jump
 
@@ -11,7 +11,7 @@ Nodes followed a forward jump once it had lasted for 10 minutes, or after any on
 |---|---|
 | A restarted process trusts the wall clock | `clock-anchor` has the offset from the monotonic clock, with the boot id. It needs no sync, since a reboot voids it |
 | A rebooted node starts with the wrong time | It asks up to six nodes for their clocks, and takes the time of one that ignores the same jump (`ClockService`) |
-| Its first frames confirm the jump to its peers ([engine3/03](bug-engine3-03.md)) | A provisional or outvoted peer confirms nothing; see below |
+| Its first frames confirm the jump to its peers ([engine3/03](bugs/engine3-03.md)) | A provisional or outvoted peer confirms nothing; see below |
 | Most machines reboot together | Inherent: nothing remembers the time, and a real outage looks the same |
 
 | How a rebooted node takes its peers' time | Verdict |

@@ -2,8 +2,8 @@
 
 ## The problem
 
-After an accepted loss, the surviving log can end with entries that a lost leader had overwritten. If one is a removal, committing it deletes states that were acknowledged later ([loss6/02](bug-loss6-02.md)); if it is a deploy,
-two binaries share a version number ([C6](bug-C6.md)). Release 0.2.0 had a deposed leader drop such entries, which failed if it crashed first, or if the survivor was a follower that had copied them.
+After an accepted loss, the surviving log can end with entries that a lost leader had overwritten. If one is a removal, committing it deletes states that were acknowledged later ([loss6/02](bugs/loss6-02.md)); if it is a deploy,
+two binaries share a version number ([C6](bugs/C6.md)). Release 0.2.0 had a deposed leader drop such entries, which failed if it crashed first, or if the survivor was a follower that had copied them.
 We had concluded that no fix exists, because the survivor's disk is the same whether or not the entry committed. That is true only while a change is one entry.
 
 ## Options

@@ -94,7 +94,7 @@ The main sources gain 1,096 lines and lose 651, so the code grew: by the repair 
 ## Tests
 
 The simulator's `HistoryMonitor` reads a replica's disk whenever it reports no gap, and counts the complete replicas at each deletion. It first demanded two, and then missed a controller that retained nothing in 200 seeds, so it demands three.
-It also reported a missing entry between a segment's expiry and the deletion of its file, so it now asks whether a budget can have been reached. One of its runs found the older [stale-membership](bug-stale-membership.md).
+It also reported a missing entry between a segment's expiry and the deletion of its file, so it now asks whether a budget can have been reached. One of its runs found the older [stale-membership](bugs/stale-membership.md).
 
 | Planted bug | Fails |
 |---|---|

@@ -2,8 +2,8 @@
 
 ## Problem
 
-Five operations acted on something that their caller had not seen: an import ([D23](bug-D23.md)), a put with only a generation ([core2/10](bug-core2-10.md)), an open that had not reached every partition ([C9](bug-C9.md)),
-a commit of what a pipe had taken ([D15](bug-D15.md)), and a message with a misspelled field (`tenant/06`). Earlier notes called three of them impossible to fix. They were, while no documented program could change.
+Five operations acted on something that their caller had not seen: an import ([D23](bugs/D23.md)), a put with only a generation ([core2/10](bugs/core2-10.md)), an open that had not reached every partition ([C9](bugs/C9.md)),
+a commit of what a pipe had taken ([D15](bugs/D15.md)), and a message with a misspelled field (`tenant/06`). Earlier notes called three of them impossible to fix. They were, while no documented program could change.
 
 ## Etags
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Recovery takes the first invalid frame for damage only if a later frame says that it was synced. An idle writer adds that frame after 100 ms. A single node that lost power within that time, and whose last frame was then damaged,
-dropped acknowledged entries and reported nothing ([D26](bug-D26.md)).
+dropped acknowledged entries and reported nothing ([D26](bugs/D26.md)).
 
 That note held that no fix exists, since a second sync "would only move the problem to the sector of that proof". This is wrong. Damage to only the proof loses no entry, and damage to only the data is reported. It takes two damaged blocks to hide a loss.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 [Inferred layouts](versions.md) left two wrong answers that no patch could remove. A later binary that still exported `on_upgrade`, or a read after a forced rollback,
-converted a state twice ([J16](bug-J16.md)). And an idle instance passed through old converters with their old configuration ([engine/14](bug-engine-14.md)).
+converted a state twice ([J16](bugs/J16.md)). And an idle instance passed through old converters with their old configuration ([engine/14](bugs/engine-14.md)).
 Both come from guessing a state's form from the history of deploys.
 
 ## Decision

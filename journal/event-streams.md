@@ -1,7 +1,7 @@
 # An idle event stream has no call of its own
 
 **Problem.** Each HTTP event stream read all partitions at its start, and then kept a long poll on one. 7,200 idle streams on 240 partitions put 354,000 calls on a node and stalled another tenant for 8 to 21 s
-(`availability/08`). It is the suspected cause of [budgets11/02](bug-budgets11-02.md) and [03](bug-budgets11-03.md). The first reads cannot simply go: they check the cursor and the subscription, and return the start of the cursor that event ids carry.
+(`availability/08`). It is the suspected cause of [budgets11/02](bugs/budgets11-02.md) and [03](bugs/budgets11-03.md). The first reads cannot simply go: they check the cursor and the subscription, and return the start of the cursor that event ids carry.
 
 **Options.**
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A forwarded message lives in two partitions. If only its sender loses it, a resend applies it twice; if only its destination does, it is gone ([core/03](bug-core-03.md)). Deduplicating by input had failed.
+A forwarded message lives in two partitions. If only its sender loses it, a resend applies it twice; if only its destination does, it is gone ([core/03](bugs/core-03.md)). Deduplicating by input had failed.
 Such a pipeline cannot be repaired without the operator, so it must stop.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Ids have 31 bits, so a history epoch starts them at a floor that rises by one per second. If a second loss leaves no trace of the first, the two epochs are siblings, and their ids collide if the first used more than one per second ([C6](bug-C6.md)).
+Ids have 31 bits, so a history epoch starts them at a floor that rises by one per second. If a second loss leaves no trace of the first, the two epochs are siblings, and their ids collide if the first used more than one per second ([C6](bugs/C6.md)).
 
 ## Options
 

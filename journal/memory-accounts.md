@@ -6,7 +6,7 @@
 
 | Option | Verdict |
 |---|---|
-| Shrink every pool until the sum fits | [Failed before](bug-D6.md): a pool below its largest item refuses that for ever |
+| Shrink every pool until the sum fits | [Failed before](bugs/D6.md): a pool below its largest item refuses that for ever |
 | One node-wide balance that every queue charges | Followers, guests and the catalog cannot be refused, so they could take it below zero, and then even a removal would be refused. Loops would share a lock per message |
 | Pools that can refuse share one parent. Loops keep their own counters, and publish them to the same tree | Chosen |
 
@@ -29,7 +29,7 @@ which had a window per partition and now share four windows beyond the cache.
 A planted queue that kept every client frame of a connection failed 9 of the 28 loads, with 48 to 211 MiB uncharged. Leaks below the margin per load go unnoticed.
 
 **Soaks.** With 100 hostile tenants for 45 s on nodes of 1024 MiB and 63 partitions, and with 112 for 60 s at 2560 MiB and 240 partitions, no node exited, no heap exceeded its accounts, and every message of the honest tenant applied once,
-through a pause and a restart. Nodes and load shared four CPUs of a loaded machine, and the honest p99 was 2.6 and 5.6 s, so [X6](bug-X6.md) stays open.
+through a pause and a restart. Nodes and load shared four CPUs of a loaded machine, and the honest p99 was 2.6 and 5.6 s, so [X6](bugs/X6.md) stays open.
 
 **What remains.**
 
@@ -39,13 +39,13 @@ through a pause and a restart. Nodes and load shared four CPUs of a loaded machi
 
 ## Followers
 
-A leader refused growth only when its own tables filled its memory ([D6](bug-D6.md)). From cluster version 4, a follower whose last eighth is filling reports the same limit with its heartbeat, and the leader applies the lowest.
+A leader refused growth only when its own tables filled its memory ([D6](bugs/D6.md)). From cluster version 4, a follower whose last eighth is filling reports the same limit with its heartbeat, and the leader applies the lowest.
 The report of low volumes could have carried it with no new message, but the leader takes a quorum's value of that, which protects no single follower. The cost is that one small node now limits its partitions while it follows, as it already did while it led.
 The expected failure gave a follower a finished log, which no leader could prevent; its replacement passes the follower's limit back after each message, and allows the last message's overshoot. The simulator's nodes have no heap, so they never report.
 
 ## Replays
 
-A replay over HTTP reserved 16 MiB for its JSON, which left its tenant no room for a list on a small node ([clients5/09](bug-clients5-09.md)). The JSON is now written in chunks from a view of the steps, so 6 MiB cover it from the start to the last byte.
+A replay over HTTP reserved 16 MiB for its JSON, which left its tenant no room for a list on a small node ([clients5/09](bugs/clients5-09.md)). The JSON is now written in chunks from a view of the steps, so 6 MiB cover it from the start to the last byte.
 Slow readers cannot overfill the pool, which is what ended the earlier attempt.
 
 ## History

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every start counted as a return with an old disk, so a restarted replica needed all other voters. A crash beside a dead node stopped partitions that had two intact replicas ([D4](bug-D4.md)).
+Every start counted as a return with an old disk, so a restarted replica needed all other voters. A crash beside a dead node stopped partitions that had two intact replicas ([D4](bugs/D4.md)).
 Two reproductions on six real processes showed it: a crash 1 s after a death, and two crashes beside a dead node. That note held that no fix exists, since the two runs look alike. They do on disk, but not in the kernel's memory.
 
 ## Options
@@ -23,7 +23,7 @@ Two reproductions on six real processes showed it: a crash 1 s after a death, an
 - A start that is not proven gets a new continuity id, which voids every stored lineage at once. That replaces a sync of "recovering" for each replica.
 - `ProxyPoll` stays. A machine that reboots beside a node with an expired certificate needs it. It now makes the peers forget the lineage too.
 - A replica that the override of a later epoch may have replaced drops its proof. Its vote for a log of an earlier epoch does not count as normal.
-- The trust in the node's clock is kept across a proven restart, since the monotonic clock spans it and shows a step ([core2/07](bug-core2-07.md)). The whole-cluster simulator does not cover this, since each of its processes has a new monotonic origin.
+- The trust in the node's clock is kept across a proven restart, since the monotonic clock spans it and shows a step ([core2/07](bugs/core2-07.md)). The whole-cluster simulator does not cover this, since each of its processes has a new monotonic origin.
 
 ## Cost and limits
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A restore copied its backup as it was. It revived keys that had been erased since ([operator2/09](bug-operator2-09.md), D17), tokens that another cluster had revoked, and those of [admin6/03](bug-admin6-03.md).
+A restore copied its backup as it was. It revived keys that had been erased since ([operator2/09](bugs/operator2-09.md), D17), tokens that another cluster had revoked, and those of [admin6/03](bugs/admin6-03.md).
 The last round argued that no fix exists for keys, because any record of an erased key lets someone confirm a guess. That is true, but the key's sequences already stay under the same keyed hash, so the promise had that exception already.
 
 ## Where an erasure is recorded

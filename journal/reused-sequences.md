@@ -2,7 +2,7 @@
 
 ## Problem
 
-A device that restarted its counter had its new messages dropped, with a success (D7, [core2/11](bug-core2-11.md)). So had a sequence that a named source skipped ([known/09](bug-known-09.md)).
+A device that restarted its counter had its new messages dropped, with a success (D7, [core2/11](bugs/core2-11.md)). So had a sequence that a named source skipped ([known/09](bugs/known-09.md)).
 Both were known from expected failures. The options below were compared on paper, and only the chosen ones were built.
 
 ## Epochs

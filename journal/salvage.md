@@ -3,7 +3,7 @@
 ## Problem
 
 A replica whose log lacks an entry that it needs moves its runs to `damaged-N/`, and starts empty for its peers to refill. If the peers were lost too, `--accept-data-loss` restarted the partition empty,
-although the runs were intact and lacked only a few rewritten states ([storage6/02](bug-storage6-02.md)). A single node lost a whole partition in the same way when an entry that it had not flushed was damaged.
+although the runs were intact and lacked only a few rewritten states ([storage6/02](bugs/storage6-02.md)). A single node lost a whole partition in the same way when an entry that it had not flushed was damaged.
 
 ## Options
 

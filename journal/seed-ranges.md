@@ -15,10 +15,10 @@ A seed took 1.3 to 2.7 s of CPU on a loaded machine, compilation included. The r
 
 | Violation | Seeds | Outcome |
 |---|---|---|
-| `RESTORE_APPLIES_LEDGER` | `--backup` 5002615, 5002745, 5011549, 5011600 | [Fixed](bug-earlier-erasure-repeated.md). The last two precede the fix, and were not traced |
-| `INPUTS_ON_TWO_DISKS` | 5003301, 5009387 | [Fixed](bug-log-ends-at-snapshot.md). The second trace has the same shape, and was not traced further |
+| `RESTORE_APPLIES_LEDGER` | `--backup` 5002615, 5002745, 5011549, 5011600 | [Fixed](bugs/earlier-erasure-repeated.md). The last two precede the fix, and were not traced |
+| `INPUTS_ON_TWO_DISKS` | 5003301, 5009387 | [Fixed](bugs/log-ends-at-snapshot.md). The second trace has the same shape, and was not traced further |
 | `HISTORY_IS_RETAINED`, a file removed just below the budget | `--backup` 5002655, 5008650; `--pipeline` 5010639; 5009343, 5009344, 5011155, 5011237 | The first was fixed in bba9f944. The others precede that commit, and were not traced |
-| `HISTORY_IS_RETAINED`, a wrong start | 5009104 | [Fixed](bug-history-start.md) |
+| `HISTORY_IS_RETAINED`, a wrong start | 5009104 | [Fixed](bugs/history-start.md) |
 | `MAJORITY_COMMITS` | 5008067, 5008422 | The check changed |
 
 **The changed check.** In both seeds, two of the catalog's three voters lost their restart markers beside a dead learner that hosted a partition. They may be former voters on old disks, so they [wait for every host](obsolete-memberships.md).

@@ -1,7 +1,7 @@
 # A full quota stops the stream that filled it
 
-**Problem.** `backlog-bytes` and `state-bytes` belong to the tenant. So one unread subscription or one trapping module refused all of its streams ([D19](bug-D19.md)), a rollout's forwarded dead letters refused the keys outside
-the rollout ([engine/06](bug-engine-06.md)), and the sequences of deleted keys refused every message ([J26](bug-J26.md)). Each had an expected failure.
+**Problem.** `backlog-bytes` and `state-bytes` belong to the tenant. So one unread subscription or one trapping module refused all of its streams ([D19](bugs/D19.md)), a rollout's forwarded dead letters refused the keys outside
+the rollout ([engine/06](bugs/engine-06.md)), and the sequences of deleted keys refused every message ([J26](bugs/J26.md)). Each had an expected failure.
 
 **Options for streams.**
 

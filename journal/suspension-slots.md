@@ -1,6 +1,6 @@
 # A callback that finds no suspension slot starts again
 
-**Problem.** While all of a loop's executions held suspended callbacks, no callback could start: 20 s per message beside 100 endless scripts ([D18](bug-D18.md)).
+**Problem.** While all of a loop's executions held suspended callbacks, no callback could start: 20 s per message beside 100 endless scripts ([D18](bugs/D18.md)).
 An earlier fix discarded the callback that needed a slot and queued its message again. That drew a new seed, which biased `Math.random()`, let the message time out, and added an execution to every loop.
 
 **Options.**

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A pause, a planned restart or a cut zone demotes a replica, which leaves two voters. If one of those then died, the partition needed `--accept-data-loss`, although the survivor held every committed entry ([known/13](bug-known-13.md)).
+A pause, a planned restart or a cut zone demotes a replica, which leaves two voters. If one of those then died, the partition needed `--accept-data-loss`, although the survivor held every committed entry ([known/13](bugs/known-13.md)).
 The survivor may not continue with the demoted replica on its own, because the silent voter could later recover it from an old disk.
 
 ## Options

@@ -6,10 +6,10 @@ These checks were model-run, and independent of the tests' authors.
 
 | Test | Verdict |
 |---|---|
-| `ClusterCommandsTest` | The second node is right, since [a single copy acknowledges nothing](bug-known-10.md). But the test no longer showed that the survivor continues alone. It now reads the catalog before that node starts |
+| `ClusterCommandsTest` | The second node is right, since [a single copy acknowledges nothing](bugs/known-10.md). But the test no longer showed that the survivor continues alone. It now reads the catalog before that node starts |
 | `CommandTargetTest` | Stricter: one more scenario |
 | `FatigueSpansModel` | New, and only adds a comparison. It follows the guest line by line, so the expected alert counts remain the only independent check; none was loosened |
-| `DiskSpaceTest` | It had lost its only bound on the WAL, which [may now exceed its budget](bug-storage-04.md) during a catch-up. It now requires the files to return to the budget afterwards. `CatchUpLogTest` checks the new bounds |
+| `DiskSpaceTest` | It had lost its only bound on the WAL, which [may now exceed its budget](bugs/storage-04.md) during a catch-up. It now requires the files to return to the budget afterwards. `CatchUpLogTest` checks the new bounds |
 | `FileFaultMatrixTest` | Stricter: rows must survive, the flag of lost commits is checked, and at most one segment's entries may go |
 
 The stricter forms showed no bug.
