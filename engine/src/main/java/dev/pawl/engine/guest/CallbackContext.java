@@ -16,13 +16,16 @@ import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.GuestExecutor;
-import dev.pawl.sandbox.api.GuestHost;
 import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.RestartableHost;
 import dev.pawl.sandbox.api.Trap;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one callback at a time on one thread, and encodes its effects without applying them. */
-public final class CallbackContext implements GuestHost {
+public final class CallbackContext implements RestartableHost {
   /** Receives the lines that a guest logs, also in a callback that traps afterwards. */
   public interface LogSink {
     LogSink DISCARD = line -> {};
@@ -60,6 +63,11 @@ public final class CallbackContext implements GuestHost {
   private long sliceFuelUsed;
   private int effectBytes;
 
+  /** The lines of the callback's current run, and the most of any run, which the sink has. */
+  private int logLineCount;
+
+  private int acceptedLineCount;
+
   public CallbackContext(GuestExecutor executor) {
     this.executor = executor;
   }
@@ -90,6 +98,7 @@ public final class CallbackContext implements GuestHost {
     }
     random.startCallback(module.hasSecureRandom());
     fuelUsed = sliceFuelUsed = 0;
+    logLineCount = acceptedLineCount = 0;
     discardEffects();
     fuelLimit = module.getFuelLimit(oldState.getLength() + getInputSize());
     startTrap = findStartTrap(module);
@@ -237,6 +246,31 @@ public final class CallbackContext implements GuestHost {
   }
 
   @Override
+  public boolean isReplay() {
+    return invocation.isRecorded();
+  }
+
+  @Override
+  public void restartCallback() {
+    discardEffects();
+    random.restartCallback();
+    logLineCount = 0;
+  }
+
+  @Override
+  public long hashEffects() {
+    CRC32C checksum = new CRC32C();
+    for (StagedBytes staged : List.of(state, timers)) {
+      byte[] bytes = new byte[staged.getSize()];
+      staged.read(0, bytes, 0, bytes.length);
+      checksum.update(bytes);
+    }
+    checksum.update(typedEffects.getArray(), 0, typedEffects.getSize());
+    return (long) Objects.hash(state.getSize(), timers.getSize(), logLineCount) << Integer.SIZE
+        | checksum.getValue();
+  }
+
+  @Override
   public int getInputSize() {
     return invocation.getInput().getLength();
   }
@@ -377,6 +411,9 @@ public final class CallbackContext implements GuestHost {
 
   @Override
   public void log(byte[] memory, int source, int length) {
-    logSink.accept(logLine.wrap(memory, source, Math.min(length, MAX_LOG_LINE_BYTES)));
+    if (++logLineCount > acceptedLineCount) {
+      acceptedLineCount++;
+      logSink.accept(logLine.wrap(memory, source, Math.min(length, MAX_LOG_LINE_BYTES)));
+    }
   }
 }

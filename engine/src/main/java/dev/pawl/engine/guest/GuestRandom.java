@@ -24,6 +24,7 @@ final class GuestRandom {
   private byte[] seed = Bytes.EMPTY;
   private int newSeedBytes;
   private long valueCount;
+  private boolean hasSeed;
 
   GuestRandom() {
     try {
@@ -35,6 +36,12 @@ final class GuestRandom {
 
   void startCallback(boolean isSecure) {
     newSeedBytes = isSecure ? Invocation.SECURE_SEED_BYTES : Long.BYTES;
+    hasSeed = false;
+    restartCallback();
+  }
+
+  /** Makes the callback draw the same values again. */
+  void restartCallback() {
     valueCount = 0;
   }
 
@@ -45,7 +52,8 @@ final class GuestRandom {
 
   long drawValue(Invocation invocation) {
     long index = valueCount++;
-    if (index == 0) {
+    if (!hasSeed) {
+      hasSeed = true;
       seed = invocation.drawSeed(newSeedBytes);
     }
     if (seed.length == Long.BYTES) {

@@ -141,6 +141,11 @@ public final class Invocation {
     return isMissingExportAllowed;
   }
 
+  /** Returns whether the time and the seed are recorded ones. */
+  public boolean isRecorded() {
+    return seedSource == null;
+  }
+
   public boolean isResubmitted() {
     return isResubmitted;
   }

@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import static java.util.Objects.requireNonNull;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.rpc.Timers;
@@ -503,6 +504,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     }
     if (slot.isRequested || hasRoom(slot.loadedBytes)) {
       slot.isRequested = false;
+      loader.getRuntime().activate(module, slot.tenantId, slot.code.sha256());
       slot.module = module;
       loadedSlots.add(slot);
       loadedBytes.addAndGet(slot.loadedBytes);
@@ -545,6 +547,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
 
   private void unload(Slot slot) {
     if (loadedSlots.remove(slot)) {
+      loader.getRuntime().deactivate(requireNonNull(slot.module));
       slot.module = null;
       loadedBytes.addAndGet(-slot.loadedBytes);
     }

@@ -70,6 +70,10 @@ final class ModuleLoader {
     this.backgroundExecutor = backgroundExecutor;
   }
 
+GuestRuntime getRuntime() {
+return runtime;
+}
+
   TenantExecutor getExecutor() {
     return backgroundExecutor;
   }
