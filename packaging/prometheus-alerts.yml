@@ -64,6 +64,12 @@ groups:
           severity: warning
         annotations:
           description: "The certificate of {{ $labels.instance }} expires within 30 days. Replace it, and restart the node."
+      - alert: PawlNativeTierFault
+        expr: pawl_native_tier_differences_total + pawl_native_tier_rejections_total > 0
+        labels:
+          severity: critical
+        annotations:
+          description: "The compiler on {{ $labels.instance }} has produced wrong machine code, and the node's log names the module. Set native-tier=false, and report the bug."
       - alert: PawlConsumerLagging
         expr: pawl_subscription_lag_seconds > 300
         for: 5m

@@ -16,6 +16,7 @@ import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.sandbox.tier.TieredRuntime;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.NodeConfig;
@@ -84,6 +85,7 @@ public final class NodeServer implements AutoCloseable {
   private final Transport transport;
   private final @Nullable CertificateValidity certificate;
   private final NodeStorage storage;
+  private final @Nullable TieredRuntime nativeTier;
   private final Node node;
   private final RetainedEpochs retainedEpochs;
   private final ScheduledExecutorService maintenanceExecutor =
@@ -98,6 +100,7 @@ public final class NodeServer implements AutoCloseable {
     retainedEpochs = new RetainedEpochs(config.dataDirectory(), config.clusterSecrets());
     heapPlan = HeapPlan.of(config.resources());
     pools = heapPlan.createPools(openFiles);
+    nativeTier = NativeTier.createRuntime(config, clock);
     certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
     // The catalog's long turns, such as a deployment's, must not delay a partition.
     loopGroups =
@@ -181,7 +184,7 @@ public final class NodeServer implements AutoCloseable {
     }
     Address httpAddress = config.httpAddress();
     if (httpAddress != null) {
-      new HttpServer(config, node, loops, storage, pools, certificate)
+      new HttpServer(config, node, loops, storage, pools, nativeTier, certificate)
           .listen(transport.getSockets(), httpAddress);
     }
     LOG.info(
@@ -281,7 +284,7 @@ public final class NodeServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             config.resources().getIoThreadCount(),
             Thread.ofPlatform().name("pawl-background-", 0).daemon().factory());
-    private final GuestRuntime guestRuntime = new WasmRuntime();
+    private final GuestRuntime guestRuntime = nativeTier == null ? new WasmRuntime() : nativeTier;
 
     @Override
     public Clock getClock() {

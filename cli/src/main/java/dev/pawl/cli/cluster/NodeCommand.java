@@ -80,7 +80,7 @@ public final class NodeCommand {
       throws IOException {
     NodeConfig config = NodeConfig.read(configFile);
     if (printsJvmOptions) {
-      getCommandLine().getOut().println(String.join(" ", config.resources().getJvmOptions()));
+      getCommandLine().getOut().println(String.join(" ", config.getJvmOptions()));
     } else {
       NodeMain.runNode(config);
     }

@@ -2,7 +2,7 @@ package dev.pawl.sandbox.tier;
 
 /** What a {@link TieredRuntime} counts. */
 public enum TierEvent {
-  NATIVE_CALLBACKS("Callbacks that ran to their end as machine code"),
+  CALLBACKS("Callbacks that ran to their end as machine code"),
   FALLBACKS("Callbacks that started as machine code, and ran again on the interpreter"),
   DEMOTED_CALLBACKS("Callbacks that were interpreted because their tenant's keep falling back"),
   COMPARISONS("Callbacks that ran on both tiers"),

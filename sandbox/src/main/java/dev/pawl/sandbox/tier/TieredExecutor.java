@@ -190,7 +190,7 @@ final class TieredExecutor implements GuestExecutor {
     }
     fuelUsed = nativeFuel;
     current.account.onNativeCallback(nativeFuel);
-    services.count(TierEvent.NATIVE_CALLBACKS);
+    services.count(TierEvent.CALLBACKS);
     return true;
   }
 

@@ -6,6 +6,7 @@ import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.values.ClusterFeature;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,17 @@ public record NodeConfig(
   /** Throws {@link IllegalArgumentException} for a missing, invalid or unknown key. */
   public static NodeConfig read(Path file) throws IOException {
     return parse(Settings.read(file));
+  }
+
+  /** Returns the options of the node's JVM. None contains white space. */
+  public List<String> getJvmOptions() {
+    List<String> options = new ArrayList<>(resources.getJvmOptions());
+    // A restarted node looks there for crashes in machine code, and in its working directory.
+    String errorFile = dataDirectory.toAbsolutePath() + "/hs_err_pid%p.log";
+    if (errorFile.chars().noneMatch(Character::isWhitespace)) {
+      options.add("-XX:ErrorFile=" + errorFile);
+    }
+    return options;
   }
 
   static NodeConfig parse(Settings settings) {

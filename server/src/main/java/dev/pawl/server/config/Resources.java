@@ -17,6 +17,7 @@ import java.util.OptionalLong;
  * @param instanceMemoryBytes the part of the heap past which instances are evicted
  * @param isHeapPretouched whether the JVM maps its whole heap when it starts
  * @param mayPinThreads whether a small machine's busiest threads are bound to CPUs
+ * @param hasNativeTier whether modules are compiled to machine code, where the platform allows it
  * @param logBytes the cap on the WAL that recovery needs; empty for the storage's default
  * @param historyBytes the cap on replay history; empty for the storage's default
  */
@@ -27,6 +28,7 @@ public record Resources(
     long instanceMemoryBytes,
     boolean isHeapPretouched,
     boolean mayPinThreads,
+    boolean hasNativeTier,
     OptionalLong logBytes,
     OptionalLong historyBytes,
     int historyHours) {
@@ -98,6 +100,11 @@ public record Resources(
         instanceMemoryBytes,
         settings.find("pretouch-heap", Settings::parseBoolean).orElse(false),
         settings.find("pin-threads", Settings::parseBoolean).orElse(true),
+        // The quick JIT tier of a small footprint would take many seconds to compile a script
+        // engine.
+        settings
+            .find("native-tier", Settings::parseBoolean)
+            .orElse(memoryBytes >= SMALL_FOOTPRINT_BYTES),
         findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
@@ -112,6 +119,11 @@ public record Resources(
 
   public int getIoThreadCount() {
     return Math.clamp(coreCount / 3, 1, 8);
+  }
+
+  /** Returns the capacity of the native tier, which is a quarter of the memory outside the heap. */
+  public long getNativeTierBytes() {
+    return (memoryBytes - getHeapBytes(memoryBytes)) / 4;
   }
 
   /** Returns whether replication's windows and cache must be smaller than their defaults. */

@@ -1,6 +1,7 @@
 package dev.pawl.server.core;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.rpc.Timers;

@@ -70,9 +70,9 @@ final class ModuleLoader {
     this.backgroundExecutor = backgroundExecutor;
   }
 
-GuestRuntime getRuntime() {
-return runtime;
-}
+  GuestRuntime getRuntime() {
+    return runtime;
+  }
 
   TenantExecutor getExecutor() {
     return backgroundExecutor;

@@ -2,6 +2,7 @@ package dev.pawl.server.http;
 
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.protocol.node.Pool;
+import dev.pawl.sandbox.tier.TieredRuntime;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.NodeConfig;
@@ -45,6 +46,7 @@ public final class HttpServer {
       List<? extends Executor> loops,
       NodeStorage storage,
       Pools pools,
+      @Nullable TieredRuntime nativeTier,
       @Nullable CertificateValidity certificate) {
     connections = new ConnectionTable(pools);
     bodyBytes = pools.httpBodies();
@@ -59,7 +61,7 @@ public final class HttpServer {
             node,
             new GatewayClient(config, node::getClusterId, bodyBytes),
             sampler,
-            new Metrics(node, loops.size(), sampler, storage, pools, heap, certificate),
+            new Metrics(node, loops.size(), sampler, storage, pools, heap, nativeTier, certificate),
             pools);
   }
 

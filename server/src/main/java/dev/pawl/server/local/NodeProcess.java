@@ -75,7 +75,7 @@ final class NodeProcess {
             ? List.of(SETSID.toString())
             : List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
     command.add(Path.of(requireNonNull(System.getProperty("java.home")), "bin", "java").toString());
-    command.addAll(config.resources().getJvmOptions());
+    command.addAll(config.getJvmOptions());
     command.addAll(List.of(mainClass.getName(), configFile.toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)

@@ -10,6 +10,8 @@ import dev.pawl.protocol.node.Pool;
 import dev.pawl.protocol.time.DurationBuckets;
 import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.sandbox.tier.TierEvent;
+import dev.pawl.sandbox.tier.TieredRuntime;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Node;
@@ -44,7 +46,8 @@ public final class Metrics {
   private final ReplicaSampler sampler;
   private final NodeStorage storage;
   private final Pools pools;
-  private final Account heap;
+  private final List<Account> accounts;
+  private final @Nullable TieredRuntime nativeTier;
   private final @Nullable CertificateValidity certificate;
   private final ReplicaEventLog eventLog;
 
@@ -55,6 +58,7 @@ public final class Metrics {
       NodeStorage storage,
       Pools pools,
       Account heap,
+      @Nullable TieredRuntime nativeTier,
       @Nullable CertificateValidity certificate) {
     this.certificate = certificate;
     engines =
@@ -66,7 +70,13 @@ public final class Metrics {
     this.sampler = sampler;
     this.storage = storage;
     this.pools = pools;
-    this.heap = heap;
+    this.nativeTier = nativeTier;
+    Account nativeAccount =
+        nativeTier == null
+            ? null
+            : Account.createLeaf(
+                "native_tier", nativeTier.getCapacityBytes(), nativeTier::getUsedBytes);
+    accounts = Stream.concat(heap.streamTree(), Stream.ofNullable(nativeAccount)).toList();
     eventLog = node.getEventLog();
   }
 
@@ -90,6 +100,11 @@ public final class Metrics {
     writeTenantCounter(text, "traps", "Callbacks that trapped", TenantMetrics::traps);
     writeTenantCounter(text, "fuel", "Fuel that callbacks used", TenantMetrics::fuel);
     RolloutSeries.write(text, engines, node.findDefinitions());
+    for (TierEvent event : TierEvent.values()) {
+      String name = "native_tier_" + event.name().toLowerCase(Locale.ROOT) + "_total";
+      writeMetric(
+          text, name, event.getDescription(), nativeTier == null ? 0 : nativeTier.getCount(event));
+    }
     writeAckLatency(text);
     writeStages(text);
     writeMetric(
@@ -115,7 +130,7 @@ public final class Metrics {
     writePools(text, "pool_capacity", "Size of a pool that tenants share", Pool::getCapacity);
     writePools(text, "pool_used", "What tenants hold of that pool", Pool::getUsedAmount);
     writeAccounts(
-        text, "memory_capacity_bytes", "Budget of a part of the heap", Account::capacityBytes);
+        text, "memory_capacity_bytes", "Budget of a part of the memory", Account::capacityBytes);
     writeAccounts(text, "memory_used_bytes", "What is charged to that part", Account::getUsedBytes);
     return text.toString();
   }
@@ -135,7 +150,7 @@ public final class Metrics {
   private void writeAccounts(
       StringBuilder text, String name, String help, ToLongFunction<Account> selector) {
     writeHeader(text, name, "gauge", help);
-    for (Account account : heap.streamTree().toList()) {
+    for (Account account : accounts) {
       writeValue(
           text, name + "{account=\"" + account.name() + "\"}", selector.applyAsLong(account));
     }
