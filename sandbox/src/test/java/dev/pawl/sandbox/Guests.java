@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Builds guests from fragments of WebAssembly text. */
-final class Guests {
+public final class Guests {
   static final String IMPORTS =
       """
       (import "pawl" "input_size" (func $input_size (result i32)))
@@ -37,7 +37,7 @@ final class Guests {
   private Guests() {}
 
   /** Returns a guest with every import, more module {@code fields}, and on_message's body. */
-  static byte[] compile(int pageCount, String fields, String body) throws InvalidModuleException {
+  public static byte[] compile(int pageCount, String fields, String body) throws InvalidModuleException {
     return WatCompiler.compile(
         "(module %s (memory (export \"memory\") %d) %s (func (export \"on_message\") %s))"
             .formatted(IMPORTS, pageCount, fields, body));

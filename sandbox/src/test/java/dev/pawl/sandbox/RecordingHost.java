@@ -13,13 +13,14 @@ public final class RecordingHost implements RestartableHost {
   static final long NOW_MILLIS = 1_700_000_000_000L;
   static final long RANDOM_VALUE = -2;
 
-  final List<byte[]> outputs = new ArrayList<>();
+  public final List<byte[]> outputs = new ArrayList<>();
   final List<String> events = new ArrayList<>();
   byte[] state = new byte[0];
   byte[] input = "payload".getBytes(UTF_8);
   private final byte[] key = "bus-14".getBytes(UTF_8);
 
-  private byte[] initialState = state;
+  public boolean isReplay;
+private byte[] initialState = state;
   private int initialOutputCount;
   private int initialEventCount;
 
@@ -31,8 +32,7 @@ public final class RecordingHost implements RestartableHost {
   }
 
   @Override
-  public boolean isReplay() {
-    return false;
+  public boolean isReplay() { return isReplay;
   }
 
   @Override

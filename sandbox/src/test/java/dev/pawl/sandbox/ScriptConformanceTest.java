@@ -51,9 +51,15 @@ class ScriptConformanceTest {
     assertThat(node.waitFor()).isZero();
     assertThat(expectedResults).hasSizeGreaterThanOrEqualTo(testCases.size());
 
-    var runtime = new WasmRuntime();
-    GuestModule module = runtime.load(script.getBytes(UTF_8));
-    GuestExecutor executor = runtime.createExecutor();
+    GuestModule module = new WasmRuntime().load(script.getBytes(UTF_8));
+for (Tier tier : Tier.listAvailable()) {
+if (tier != Tier.PROFILED_NATIVE) {
+assertResults(tier.createExecutor(), module, testCases, expectedResults);
+}
+}
+}
+
+private static void assertResults(GuestExecutor executor, GuestModule module, List<String> testCases, List<String> expectedResults) {
     var host = new RecordingHost();
     for (String testCase : testCases) {
       host.input = testCase.getBytes(UTF_8);

@@ -1,5 +1,9 @@
 package dev.pawl.sandbox;
 
+import java.util.Arrays;
+import dev.pawl.sandbox.code.FunctionType;
+import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.sandbox.machine.LinearMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -48,8 +52,10 @@ class SpecSuiteTest {
   /** Instances by name; the latest is also under "". A skipped module's value is null. */
   private final Map<String, Instance> instances = new HashMap<>();
 
-  @TestFactory
-  Stream<DynamicTest> interpreterPassesEveryScript() throws IOException {
+  private final NativeSpecRunner nativeRunner = Tier.listAvailable().contains(Tier.NATIVE) ? new NativeSpecRunner() : null;
+
+@TestFactory
+  Stream<DynamicTest> bothTiersPassEveryScript() throws IOException {
 
     assumeTrue(Files.isDirectory(SUITE_DIRECTORY), SUITE_DIRECTORY + " is absent");
     List<Path> scripts;
@@ -71,6 +77,9 @@ class SpecSuiteTest {
     Files.createDirectories(json.getParent());
     Wast2Json.builder().withFile(script.toFile()).withOutput(json.toFile()).build().process();
     instances.clear();
+if (nativeRunner != null) {
+nativeRunner.freeCode();
+}
     for (JsonNode command : new ObjectMapper().readTree(json.toFile()).get("commands")) {
       try {
         String outcome = runCommand(command, json.getParent());
@@ -142,12 +151,19 @@ class SpecSuiteTest {
       return "skipped: reading an exported global";
     }
     Interpreter runner = instance.runner();
-    for (int i = 0; i < action.get("args").size(); i++) {
-      runner.setArgument(i, parseValue(action.get("args").get(i)));
-    }
+    long[] arguments = new long[action.get("args").size()];
+Arrays.setAll(arguments, i -> parseValue(action.get("args").get(i)));
     int function = instance.definition().exportedFunctions.get(action.get("field").asText());
-    int entry = instance.module().getFunctionEntry(function);
-    Trap trap = runner.invoke(instance.module(), entry, FUEL_LIMIT, null);
+    // Starting from a snapshot makes the first touches, and so the fuel, the same on both tiers.
+CompiledModule snapshot = runner.captureInitialState(instance.module());
+runner.reset(snapshot);
+for (int i = 0; i < arguments.length; i++) {
+runner.setArgument(i, arguments[i]);
+}
+Trap trap = runner.invoke(snapshot, snapshot.getFunctionEntry(function), FUEL_LIMIT, null);
+if (nativeRunner != null) {
+COUNTS.merge(compareNativeTier(snapshot, function, arguments, runner), 1, Integer::sum);
+}
     if (command.has("text")) {
       assertThat(trap).hasMessageStartingWith(command.get("text").asText());
     } else {
@@ -161,7 +177,30 @@ class SpecSuiteTest {
     return "passed: " + type;
   }
 
-  /** Stricter than the suite: wherever it allows several NaNs, only the canonical one passes. */
+  /** Returns the outcome under which the comparison with {@code interpreter}'s call is counted. */
+private String compareNativeTier(CompiledModule snapshot, int function, long[] arguments, Interpreter interpreter) {
+boolean hasReturned = nativeRunner.invoke(snapshot, function, arguments, FUEL_LIMIT);
+LinearMemory memory = interpreter.getMachine().memory;
+if (memory.getSizeBytes() > GuestRuntime.MAX_MEMORY_BYTES) {
+assertThat(hasReturned).isFalse();
+return "native tier fell back: memory above a guest's limit";
+}
+assertThat(hasReturned).isEqualTo(interpreter.getTrap() == null);
+if (!hasReturned) {
+return "native tier fell back: trap";
+}
+FunctionType type = snapshot.getFunctionType(function);
+for (int i = 0; i < type.results().size(); i++) {
+assertThat(nativeRunner.getResult(type, i)).isEqualTo(interpreter.getResult(i));
+}
+assertThat(nativeRunner.getFuelUsed()).isEqualTo(interpreter.getFuelUsed());
+int comparedBytes = Math.min(memory.getSizeBytes(), 1024);
+memory.map(0, comparedBytes);
+assertThat(nativeRunner.readMemory(comparedBytes)).isEqualTo(Arrays.copyOf(memory.getBytes(), comparedBytes));
+return "native tier passed";
+}
+
+/** Stricter than the suite: wherever it allows several NaNs, only the canonical one passes. */
   private static long parseValue(JsonNode value) {
     String text = value.get("value").asText();
     boolean isNarrow = value.get("type").asText().endsWith("32");

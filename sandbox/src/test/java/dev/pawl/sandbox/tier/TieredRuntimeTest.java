@@ -1,0 +1,293 @@
+package dev.pawl.sandbox.tier;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import dev.pawl.sandbox.api.Callback;
+import java.util.stream.Collectors;
+import java.util.Deque;
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestExecutor;
+import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.Guests;
+import java.util.stream.IntStream;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import java.util.List;
+import dev.pawl.sandbox.runner.NativePlatform;
+import dev.pawl.sandbox.runner.NativeRunner;
+import dev.pawl.sandbox.Outcome;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.pawl.sandbox.RecordingHost;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.pawl.sandbox.WasmRuntime;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+class TieredRuntimeTest {
+  private static final long FUEL_LIMIT = 1_000_000;
+  private static final int TENANT_ID = 7;
+
+  /** Emits and logs, takes the path that its argument selects, and traps for an argument of -1. */
+  private static final String FIELDS =
+      """
+      (data (i32.const 4096) "image")
+      (func (export "on_timer") (param $path i32) (local $count i32)
+        (call $log (i32.const 4096) (i32.const 5))
+        (loop (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 2000))))
+        (if (i32.eq (local.get $path) (i32.const -1)) (then (unreachable)))
+        %s
+        (call $emit (i32.const 0) (i32.const 8)))
+      """
+          .formatted(
+              IntStream.range(1, 40)
+                  .mapToObj(it -> "(if (i32.eq (local.get $path) (i32.const #)) (then (i32.store (i32.const 0) (i32.const #))))".replace("#", "" + it))
+                  .collect(Collectors.joining()));
+
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final GuestExecutor interpreter = new WasmRuntime().createExecutor();
+  private long nowNanos;
+  private long clockStepNanos;
+  private TieredRuntime runtime;
+  private GuestExecutor executor;
+
+  @BeforeEach
+  void createRuntime() {
+    assumeTrue(NativePlatform.findObstacle() == null);
+    createRuntime(64 << 20, Set.of());
+  }
+
+  private void createRuntime(long capacityBytes, Set<Long> interpretedModuleIds) {
+    runtime =
+        new TieredRuntime(
+            new WasmRuntime(),
+            new TierConfig(capacityBytes, interpretedModuleIds, (_, task) -> tasks.add(task), () -> nowNanos += clockStepNanos));
+    executor = runtime.createExecutor();
+  }
+
+  private GuestModule activate(int tenantId, byte[] binary) throws InvalidModuleException {
+    GuestModule module = runtime.load(binary);
+    runtime.activate(module, tenantId, "module");
+    return module;
+  }
+
+  private GuestModule activate(int tenantId) throws InvalidModuleException {
+    return activate(tenantId, Guests.compile(1, FIELDS, ""));
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  /** Compares each callback with the interpreter, and returns how many machine code has finished. */
+  private long runCallbacks(GuestModule module, int argument, int count) {
+    Outcome expected = Outcome.run(interpreter, ((TieredModule) module).compiled, argument, FUEL_LIMIT, FUEL_LIMIT);
+    long previousCount = countNativeRuns();
+    for (int index = 0; index < count; index++) {
+      assertThat(Outcome.run(executor, module, argument, FUEL_LIMIT, 3_000)).isEqualTo(expected);
+      runTasks();
+    }
+    return countNativeRuns() - previousCount;
+  }
+
+  private long countNativeRuns() {
+    return runtime.getCount(TierEvent.CALLBACKS) + runtime.getCount(TierEvent.COMPARISONS);
+  }
+
+  @Test
+  void tieredModuleForwardsEveryMethod() {
+    assertThat(TieredModule.class.getMethods()).noneMatch(it -> it.getDeclaringClass() == GuestModule.class);
+  }
+
+  @Test
+  void binaryRunsAsMachineCodeAfterItsProfile() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    assertThat(runCallbacks(module, 0, 1 + CodeUnit.PROFILED_CALLBACK_COUNT)).isZero();
+    assertThat(runCallbacks(module, 0, 100)).isEqualTo(100);
+    assertThat(runtime.getCount(TierEvent.FALLBACKS)).isZero();
+  }
+
+  @Test
+  void shortCallbacksAreNeverCompiled() throws Exception {
+    GuestModule module = activate(TENANT_ID, Guests.compile(1, "(func (export \"on_timer\") (param i32))", ""));
+    assertThat(runCallbacks(module, 0, 100)).isZero();
+    assertThat(runtime.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void newPathsFallBackUntilTheyAreCompiledABoundedNumberOfTimes() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    runCallbacks(module, 0, 20);
+    for (int path = 1; path < 40; path++) {
+      runCallbacks(module, path, 2);
+      assertThat(runCallbacks(module, path, 5)).isEqualTo(5);
+    }
+    assertThat(runtime.getCount(TierEvent.COMPILATIONS)).isEqualTo(5);
+    assertThat(runtime.getCount(TierEvent.FALLBACKS)).isEqualTo(8);
+  }
+
+  @Test
+  void tenantWhoseCallbacksKeepFallingBackIsInterpretedUntilTheyStop() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    GuestModule other = activate(TENANT_ID + 1);
+    runCallbacks(module, 0, 20);
+    runCallbacks(other, 0, 20);
+    runCallbacks(module, -1, 2_000);
+    long fallbackCount = runtime.getCount(TierEvent.FALLBACKS);
+    runCallbacks(module, -1, 900);
+    assertThat(runtime.getCount(TierEvent.FALLBACKS) - fallbackCount).isBetween(95L, 105L);
+    assertThat(runCallbacks(other, 0, 10)).isEqualTo(10);
+    assertThat(runCallbacks(module, 0, 100)).isGreaterThan(90);
+  }
+
+  @Test
+  void fuelOfAFallbackNeverDecreasesBetweenSlices() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    runCallbacks(module, 0, 20);
+    clockStepNanos = 1_000_000;
+    long previousFuel = 0;
+    int sliceCount = 0;
+    for (boolean hasEnded = executor.start(module, Callback.TIMER, -1, FUEL_LIMIT, 1_000, new RecordingHost()); !hasEnded; hasEnded = executor.resume(1_000)) {
+      assertThat(executor.getFuelUsed()).isBetween(previousFuel, previousFuel + 1_100);
+      previousFuel = executor.getFuelUsed();
+      sliceCount++;
+    }
+    assertThat(sliceCount).as("the slices of both runs").isBetween(14, 16);
+    assertThat(executor.getFuelUsed()).isBetween(previousFuel, previousFuel + 1_100);
+  }
+
+  @Test
+  void nativeSliceLastsAsLongAsAnInterpretedOne() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    runCallbacks(module, 0, 20);
+    clockStepNanos = 500; // For 1,000 fuel, which take the interpreter 1,600 ns.
+    assertThat(executor.start(module, Callback.TIMER, 0, FUEL_LIMIT, 1_000, new RecordingHost())).isFalse();
+    assertThat(executor.getFuelUsed()).isBetween(4_000L, 4_200L);
+  }
+
+  @Test
+  void replayAndModulesThatCrashedOrAreInactiveAreInterpreted() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    runCallbacks(module, 0, 20);
+    long nativeCount = countNativeRuns();
+    RecordingHost replayHost = new RecordingHost();
+    replayHost.isReplay = true;
+    assertThat(executor.run(module, Callback.TIMER, 0, FUEL_LIMIT, replayHost)).isNull();
+    assertThat(countNativeRuns()).isEqualTo(nativeCount);
+
+    runtime.deactivate(module);
+    assertThat(runCallbacks(module, 0, 40)).isZero();
+    createRuntime(64 << 20, Set.of(TieredRuntime.computeModuleId("module")));
+    assertThat(runCallbacks(activate(TENANT_ID), 0, 40)).isZero();
+  }
+
+  @Test
+  void differenceBetweenTheTiersKeepsTheInterpretersResultAndRetiresTheCode() throws Exception {
+    byte[] binary = Guests.compile(1, FIELDS, "");
+    GuestModule module = activate(TENANT_ID, binary);
+    runCallbacks(module, 1, 20);
+    // Only the interpreter sees this change of a constant.
+    long[] code = ((TieredModule) module).compiled.code();
+    code[IntStream.range(0, code.length).filter(it -> code[it] == 4096).findFirst().orElseThrow()]++;
+    Outcome expected = Outcome.run(interpreter, ((TieredModule) module).compiled, 1, FUEL_LIMIT, FUEL_LIMIT);
+
+    Outcome outcome = null;
+    for (int count = 0; runtime.getCount(TierEvent.DIFFERENCES) == 0; count++) {
+      assertThat(count).isLessThanOrEqualTo(2 * TieredExecutor.CALLBACKS_PER_COMPARISON);
+      outcome = Outcome.run(executor, module, 1, FUEL_LIMIT, FUEL_LIMIT);
+    }
+    assertThat(outcome).isEqualTo(expected);
+    assertThat(runCallbacks(module, 1, 40)).isZero();
+  }
+
+  @Test
+  void suspendedCallbackKeepsCodeThatIsFreedMeanwhile() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    GuestModule other = activate(TENANT_ID);
+    runCallbacks(module, 0, 40);
+    RecordingHost host = new RecordingHost();
+    clockStepNanos = 1_000_000;
+    assertThat(executor.start(module, Callback.TIMER, 0, FUEL_LIMIT, 1_000, host)).isFalse();
+    GuestExecutor suspended = executor;
+    executor = runtime.createExecutor();
+    runtime.deactivate(module);
+    runCallbacks(other, 3, 40); // Its code would take the same pages.
+    while (!suspended.resume(1_000)) {
+      assertThat(host.outputs).isEmpty();
+    }
+    assertThat(host.outputs).containsExactly(new byte[8]);
+  }
+
+  @Test
+  void memoryIsBoundedForEachTenantAndIdleModulesAreEvicted() throws Exception {
+    createRuntime(16 * 4096, Set.of());
+    List<GuestModule> modules = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      modules.add(activate(TENANT_ID));
+      runCallbacks(modules.getLast(), 0, 40);
+    }
+    assertThat(runCallbacks(modules.getLast(), 0, 10)).isZero();
+    assertThat(runCallbacks(activate(TENANT_ID + 1), 0, 40)).isPositive();
+    assertThat(runtime.getUsedBytes() - NativeRunner.getResidentBytes(1)).isLessThan(8 * 4096);
+
+    for (int interval = 0; interval < 3; interval++) {
+      nowNanos += TierServices.EVICTION_INTERVAL_NANOS;
+      runCallbacks(modules.getLast(), 0, 4_200);
+    }
+    assertThat(runtime.getCount(TierEvent.EVICTIONS)).isPositive();
+    assertThat(runCallbacks(modules.getLast(), 0, 10)).isEqualTo(10);
+  }
+
+  @Test
+  void deactivationFreesAllThatNoExecutorHolds() throws Exception {
+    GuestModule kept = activate(TENANT_ID);
+    runCallbacks(kept, 0, 60);
+    long usedBytes = runtime.getUsedBytes();
+    GuestModule module = activate(TENANT_ID);
+    runCallbacks(module, 0, 60);
+    runCallbacks(module, 5, 60);
+    assertThat(runtime.getUsedBytes()).isGreaterThan(usedBytes);
+    runtime.deactivate(module);
+    runCallbacks(kept, 0, 1);
+    assertThat(runtime.getUsedBytes()).isEqualTo(usedBytes);
+  }
+
+  @Test
+  void linearMemoryBeyondTheCapacityIsInterpreted() throws Exception {
+    createRuntime(16 << 20, Set.of());
+    assertThat(runCallbacks(activate(TENANT_ID, Guests.compile(64, FIELDS, "")), 0, 40)).isPositive();
+    assertThat(runCallbacks(activate(TENANT_ID, Guests.compile(200, FIELDS, "")), 0, 40)).isZero();
+    assertThat(runCallbacks(activate(TENANT_ID), 0, 40)).isPositive();
+  }
+
+  @Test
+  void moduleBeyondTheCompilersLimitsStaysInterpreted() throws Exception {
+    // Each of many blocks has thousands of live locals.
+    int localCount = 3_000;
+    String sums = IntStream.range(1, localCount).mapToObj(it -> "(local.set 1 (i32.add (local.get 1) (local.get " + it + ")))").collect(Collectors.joining());
+    String branches = "(block (br_if 0 (local.get 0)) (local.set 1 (i32.const 1)))".repeat(localCount);
+    String fields = "(func (export \"on_timer\") (param i32) (local %s) %s %s)".formatted("i32 ".repeat(localCount), branches, sums);
+    GuestModule module = activate(TENANT_ID, Guests.compile(1, fields, ""));
+    for (int index = 0; index < 40; index++) {
+      assertThat(runCallbacks(module, index % 2, 1)).isZero();
+    }
+    assertThat(runtime.getCount(TierEvent.OVERSIZED_COMPILATIONS)).isEqualTo(1);
+    assertThat(runtime.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INITIALIZER", "SECOND_SCRIPT_ENGINE", "THIRD_SCRIPT_ENGINE"})
+  void scriptsRunAsMachineCodeFromTheirFirstCallback(ExecutionLevel level) throws Exception {
+    for (int index = 0; index < 3; index++) {
+      String script = "export function onMessage() {} export function onTimer(id, context) { context.emit([id, %d, /a+/.exec('caat')]); }".formatted(index);
+      GuestModule module = runtime.load(script.getBytes(UTF_8), level, new byte[0]);
+      runtime.activate(module, index, script);
+      runTasks();
+      assertThat(runCallbacks(module, index, 30)).isEqualTo(30);
+    }
+    assertThat(runtime.getCount(TierEvent.COMPILATIONS)).isEqualTo(1);
+  }
+}
