@@ -66,7 +66,8 @@ final class ExecutionRunner {
       ActiveModule module = stream.modules()[step.moduleIndex];
       logs.setCallback(stream, module, execution.getInvocation());
       boolean hasEnded = step.isStarted ? context.resume() : startStep(execution, step, module);
-      fuel += context.getSliceFuelUsed();
+      fuel += context.getSliceElapsedFuel();
+scheduler.correctShare(stream.tenant(), context.getSliceElapsedFuel() - context.getSliceFuelUsed());
       if (!hasEnded) {
         scheduler.chargeFuel(stream.tenant(), context.getSliceFuelUsed());
         return;

@@ -61,6 +61,8 @@ public final class CallbackContext implements RestartableHost {
   private long fuelLimit;
   private long fuelUsed;
   private long sliceFuelUsed;
+private long elapsedFuel;
+private long sliceElapsedFuel;
   private int effectBytes;
 
   /** The lines of the callback's current run, and the most of any run, which the sink has. */
@@ -97,7 +99,7 @@ public final class CallbackContext implements RestartableHost {
       oldTimers.wrap(Bytes.EMPTY, 0, 0); // Usually it is that array already.
     }
     random.startCallback(module.hasSecureRandom());
-    fuelUsed = sliceFuelUsed = 0;
+    fuelUsed = sliceFuelUsed = elapsedFuel = sliceElapsedFuel = 0;
     logLineCount = acceptedLineCount = 0;
     discardEffects();
     fuelLimit = module.getFuelLimit(oldState.getLength() + getInputSize());
@@ -121,6 +123,8 @@ public final class CallbackContext implements RestartableHost {
   private boolean endSlice(boolean hasEnded) {
     sliceFuelUsed = executor.getFuelUsed() - fuelUsed;
     fuelUsed += sliceFuelUsed;
+sliceElapsedFuel = executor.getElapsedFuel() - elapsedFuel;
+elapsedFuel += sliceElapsedFuel;
     return hasEnded;
   }
 
@@ -235,7 +239,12 @@ public final class CallbackContext implements RestartableHost {
     return sliceFuelUsed;
   }
 
-  /** Returns what it costs to log and apply the last callback's checkpoint. */
+  /** Returns the last slice's part of {@link GuestExecutor#getElapsedFuel}. */
+public long getSliceElapsedFuel() {
+return sliceElapsedFuel;
+}
+
+/** Returns what it costs to log and apply the last callback's checkpoint. */
   public long getCheckpointFuel() {
     return CHECKPOINT_FUEL
         + invocation.getKey().getLength()

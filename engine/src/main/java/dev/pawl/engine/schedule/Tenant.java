@@ -137,7 +137,11 @@ public final class Tenant {
     }
   }
 
-  /** Returns whether the tenant adds too little to a flush to be made to wait for one. */
+  void correctShare(long fuel) {
+fuelDebt += fuel;
+}
+
+/** Returns whether the tenant adds too little to a flush to be made to wait for one. */
   boolean isLightWriter(long nowNanos) {
     return lightRate.getReadyNanos() <= nowNanos;
   }

@@ -36,7 +36,14 @@ public interface GuestExecutor {
   /** Returns the fuel that the last callback has consumed in all its slices so far. */
   long getFuelUsed();
 
-  /** Returns the heap that the linear memory takes. */
+  /**
+* Returns the fuel that the interpreter would use in the time that the last callback has taken so far. It is less than {@link #getFuelUsed} for machine code, and more for a callback that ran twice.
+*/
+default long getElapsedFuel() {
+return getFuelUsed();
+}
+
+/** Returns the heap that the linear memory takes. */
   default long getMemoryBytes() {
     return 0;
   }

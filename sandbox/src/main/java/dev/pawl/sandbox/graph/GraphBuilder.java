@@ -208,7 +208,7 @@ final class GraphBuilder {
       case Op.GLOBAL_GET -> add(op, getValue(a)).immediate = Instruction.getImmediate(word);
       case Op.GLOBAL_SET -> add(op, null, getValue(b)).immediate = Instruction.getImmediate(word);
       case Op.RETURN -> {
-        block.fuelWords += d / 2;
+        
         for (int index = 1; index < d; index++) {
           add(Node.SET_RESULT, null, getValue(b + index)).immediate = index;
         }
@@ -321,7 +321,8 @@ final class GraphBuilder {
         op == Op.CALL
             ? module.getFunctionType((int) target)
             : module.types().functions().get((int) target);
-    graph.maxCallRegister = Math.max(graph.maxCallRegister, getB(word));
+    block.fuelWords += type.results().size() / 2;
+graph.maxCallRegister = Math.max(graph.maxCallRegister, getB(word));
     Node call = add(op, type.results().isEmpty() ? null : getValue(getA(word)), inputs);
     call.immediate = target;
     call.type = type;

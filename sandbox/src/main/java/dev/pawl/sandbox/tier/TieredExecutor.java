@@ -68,6 +68,9 @@ final class TieredExecutor implements GuestExecutor {
   /** What earlier slices have reported, so that the fuel of a second run is not billed again. */
   private long fuelUsed;
 
+/** The {@link #getElapsedFuel} of all but the interpreter's current run. */
+private long earlierElapsedFuel;
+
   TieredExecutor(TierServices services) {
     this.services = services;
     runners = new RunnerHolder(services, interpreter.getMachine(), this);
@@ -86,6 +89,7 @@ final class TieredExecutor implements GuestExecutor {
     ActiveModule active = module.active;
     RestartableHost restartable = host instanceof RestartableHost it && !it.isReplay() ? it : null;
     fuelUsed = 0;
+earlierElapsedFuel = 0;
     if (restartable == null || !module.hasCallback(callback)) {
       active = null;
     }
@@ -137,7 +141,11 @@ final class TieredExecutor implements GuestExecutor {
   }
 
   @Override
-  public long getMemoryBytes() {
+public long getElapsedFuel() {
+return earlierElapsedFuel + (mode == Mode.NATIVE ? 0 : interpreter.getFuelUsed());
+}
+
+@Override public long getMemoryBytes() {
     return interpreter.getMemoryBytes();
   }
 
@@ -196,19 +204,20 @@ final class TieredExecutor implements GuestExecutor {
 
   /** Most code is ten times faster than on the interpreter, but some is not faster at all. */
   private NativeRunner.Status runForSliceTime(NativeRunner runner, long sliceFuel) {
-    try {
-      NativeRunner.Status status = runner.runSlice(sliceFuel);
-      if (status != NativeRunner.Status.SUSPENDED) {
-        return status;
-      }
-      LongSupplier clock = services.config.nanoClock();
-      long startNanos = clock.getAsLong();
-      while (status == NativeRunner.Status.SUSPENDED
-          && clock.getAsLong() - startNanos < sliceFuel * NANOS_PER_FUEL) {
-        status = runner.runSlice(sliceFuel);
-      }
-      return status;
-    } finally {
+    LongSupplier clock = services.config.nanoClock();
+long startNanos = clock.getAsLong();
+long startFuel = runner.getFuelUsed();
+try {
+NativeRunner.Status status;
+long elapsedFuel;
+do {
+status = runner.runSlice(sliceFuel);
+elapsedFuel = (long) ((clock.getAsLong() - startNanos) / NANOS_PER_FUEL);
+} while (status == NativeRunner.Status.SUSPENDED && elapsedFuel < sliceFuel);
+// A thread that was preempted must not cost the tenant its share.
+earlierElapsedFuel += Math.min(elapsedFuel, runner.getFuelUsed() - startFuel);
+return status;
+} finally {
       Reference.reachabilityFence(this); // Its cleaner unmaps the guest's memory.
     }
   }
@@ -257,6 +266,7 @@ final class TieredExecutor implements GuestExecutor {
     if (!hasDiffered) {
       // The host itself may have changed between slices, as when the stream of a send is removed.
       hasDiffered = true;
+earlierElapsedFuel = getElapsedFuel();
       requireNonNull(host).restartCallback();
       return startNative(current, sliceFuel);
     }

@@ -155,7 +155,8 @@ class TieredRuntimeTest {
       previousFuel = executor.getFuelUsed();
       sliceCount++;
     }
-    assertThat(sliceCount).as("the slices of both runs").isBetween(14, 16);
+    assertThat(executor.getElapsedFuel()).isGreaterThan(executor.getFuelUsed() * 3 / 2);
+assertThat(sliceCount).as("the slices of both runs").isBetween(14, 16);
     assertThat(executor.getFuelUsed()).isBetween(previousFuel, previousFuel + 1_100);
   }
 
@@ -166,6 +167,7 @@ class TieredRuntimeTest {
     clockStepNanos = 500; // For 1,000 fuel, which take the interpreter 1,600 ns.
     assertThat(executor.start(module, Callback.TIMER, 0, FUEL_LIMIT, 1_000, new RecordingHost())).isFalse();
     assertThat(executor.getFuelUsed()).isBetween(4_000L, 4_200L);
+assertThat(executor.getElapsedFuel()).isEqualTo(1_250);
   }
 
   @Test
