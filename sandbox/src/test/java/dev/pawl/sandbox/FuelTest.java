@@ -62,14 +62,17 @@ class FuelTest {
     GuestExecutor executor = new WasmRuntime().createExecutor();
     for (String fields : new String[] {FUNCTIONS + UNUSED_FUNCTION, FUNCTIONS}) {
       for (ExecutionLevel level : ExecutionLevel.values()) {
-GuestModule module = new WasmRuntime().load(Guests.compile(1, fields, body), level, new byte[0]);
-// The later rule spares a store across two blocks the 32 fuel of the second.
-long savedFuel = level.chargesFirstTouchByStart() && body.contains("(i32.const 510)") ? 32 : 0;
-for (int runIndex = 0; runIndex < 2; runIndex++) {
-executor.run(module, Callback.MESSAGE, 0, GuestExecutor.DEFAULT_FUEL_LIMIT, new RecordingHost());
-assertThat(executor.getFuelUsed()).isEqualTo(expectedFuel - savedFuel);
-}
-}
+        GuestModule module =
+            new WasmRuntime().load(Guests.compile(1, fields, body), level, new byte[0]);
+        // The later rule spares a store across two blocks the 32 fuel of the second.
+        long savedFuel =
+            level.chargesFirstTouchByStart() && body.contains("(i32.const 510)") ? 32 : 0;
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+          executor.run(
+              module, Callback.MESSAGE, 0, GuestExecutor.DEFAULT_FUEL_LIMIT, new RecordingHost());
+          assertThat(executor.getFuelUsed()).isEqualTo(expectedFuel - savedFuel);
+        }
+      }
     }
   }
 }

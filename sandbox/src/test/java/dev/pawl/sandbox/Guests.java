@@ -37,7 +37,8 @@ public final class Guests {
   private Guests() {}
 
   /** Returns a guest with every import, more module {@code fields}, and on_message's body. */
-  public static byte[] compile(int pageCount, String fields, String body) throws InvalidModuleException {
+  public static byte[] compile(int pageCount, String fields, String body)
+      throws InvalidModuleException {
     return WatCompiler.compile(
         "(module %s (memory (export \"memory\") %d) %s (func (export \"on_message\") %s))"
             .formatted(IMPORTS, pageCount, fields, body));

@@ -1,29 +1,31 @@
 package dev.pawl.sandbox;
 
-import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.pawl.sandbox.api.Callback;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestModule;
-import java.util.HashSet;
+import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.code.HostFunction;
 import dev.pawl.sandbox.code.ImportedFunction;
-import java.util.stream.IntStream;
-import dev.pawl.sandbox.api.InvalidModuleException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.pawl.sandbox.code.ValueType;
 import dev.pawl.sandbox.code.WasiFunction;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /**
  * Compares machine code with the interpreter, under fuel limits and slices that end anywhere.
  * {@link TierFuzzTest} does so for random modules.
@@ -66,15 +68,13 @@ class NativeCodeTest {
     long fuel = full.fuelUsed();
     SplittableRandom random = new SplittableRandom(seed);
     for (Tier tier : Tier.listAvailable()) {
-GuestExecutor executor = tier.createExecutor();
+      GuestExecutor executor = tier.createExecutor();
       for (long fuelLimit :
           List.of(maxFuel, fuel, fuel - 1, random.nextLong(fuel), random.nextLong(fuel))) {
         Outcome expected = Outcome.run(interpreter, module, fuelLimit, fuelLimit);
         for (long sliceFuel : List.of(maxFuel, random.nextLong(40), random.nextLong(2_000))) {
           assertThat(Outcome.run(executor, module, fuelLimit, sliceFuel))
-              .as(
-                  "seed %d, %s, fuelLimit %d, sliceFuel %d",
-                  seed, tier, fuelLimit, sliceFuel)
+              .as("seed %d, %s, fuelLimit %d, sliceFuel %d", seed, tier, fuelLimit, sliceFuel)
               .isEqualTo(expected);
         }
       }
@@ -197,12 +197,16 @@ GuestExecutor executor = tier.createExecutor();
   @ParameterizedTest
   @EnumSource(names = {"INITIALIZER", "THIRD_SCRIPT_ENGINE"})
   void firstTouchesAcrossBlocksHaveTheSameFuel(ExecutionLevel level) throws Exception {
-    List<String> accesses = List.of("load offset=508", "load offset=400", "load8_u offset=512", "load offset=1020");
+    List<String> accesses =
+        List.of("load offset=508", "load offset=400", "load8_u offset=512", "load offset=1020");
     GuestExecutor executor = Tier.NATIVE.createExecutor();
     Set<Long> fuelAmounts = new HashSet<>();
     for (int order = 0; order < 256; order++) {
       List<Integer> indexes = List.of(order & 3, order >> 2 & 3, order >> 4 & 3, order >> 6);
-      String body = indexes.stream().map(it -> "(drop (i64." + accesses.get(it) + " (local.get 0)))").collect(Collectors.joining());
+      String body =
+          indexes.stream()
+              .map(it -> "(drop (i64." + accesses.get(it) + " (local.get 0)))")
+              .collect(Collectors.joining());
       byte[] wasm = Guests.compile(1, "(func (export \"on_timer\") (param i32) " + body + ")", "");
       GuestModule module = new WasmRuntime().load(wasm, level, new byte[0]);
       Outcome expected = Outcome.run(interpreter, module, 1_000, 1_000);
@@ -212,7 +216,9 @@ GuestExecutor executor = tier.createExecutor();
       }
     }
     assertThat(((NativeTestExecutor) executor).getReturnCount()).isEqualTo(256);
-    assertThat(fuelAmounts).as("the fuel of all orders of the same accesses").hasSize(level.chargesFirstTouchByStart() ? 1 : 2);
+    assertThat(fuelAmounts)
+        .as("the fuel of all orders of the same accesses")
+        .hasSize(level.chargesFirstTouchByStart() ? 1 : 2);
   }
 
   @Test
@@ -226,21 +232,41 @@ GuestExecutor executor = tier.createExecutor();
         """;
     GuestExecutor executor = Tier.NATIVE.createExecutor();
     for (int timerId : List.of(0, 1)) { // The second is abandoned while it is suspended.
-      String fields = "(data (i32.const 1024) \"secret\") (func (export \"on_timer\") (param i32) %s (drop (i32.load (i32.const 1024))))";
-      executor.start(Guests.load(1, fields.formatted(writer), ""), Callback.TIMER, timerId, 1 << 30, 1 << 20, new RecordingHost());
-      GuestModule reader = Guests.load(1, "(func (export \"on_timer\") (param i32) (call $emit (i32.const 0) (i32.const 65536)))", "");
-      assertThat(Outcome.run(executor, reader, 1 << 20, 1 << 20).outputs()).containsExactly(ByteBuffer.allocate(65_536));
+      String fields = "(data (i32.const 1024) \"secret\") (func (export \"on_timer\") (param i32) (drop (i32.load (i32.const 1024)))" + writer + ")";
+      executor.start(
+          Guests.load(1, fields, ""),
+          Callback.TIMER,
+          timerId,
+          1 << 30,
+          1 << 20,
+          new RecordingHost());
+      GuestModule reader =
+          Guests.load(
+              1,
+              "(func (export \"on_timer\") (param i32) (call $emit (i32.const 0) (i32.const 65536)))",
+              "");
+      assertThat(Outcome.run(executor, reader, 1 << 20, 1 << 20).outputs())
+          .containsExactly(ByteBuffer.allocate(65_536));
     }
   }
 
   /** Someone who adds an import must teach the compiler its operands. */
   @Test
   void everyImportHasTheSameOutcomes() throws Exception {
-    for (ImportedFunction function : Stream.<ImportedFunction>concat(Stream.of(HostFunction.values()), Stream.of(WasiFunction.values())).toList()) {
+    for (ImportedFunction function :
+        Stream.<ImportedFunction>concat(
+                Stream.of(HostFunction.values()), Stream.of(WasiFunction.values()))
+            .toList()) {
       String[] names = function.getImportName().split("\\.", 2);
       List<ValueType> parameters = function.getType().parameters();
-      String arguments = IntStream.range(0, parameters.size()).mapToObj(it -> "(%s.const %d)".formatted(parameters.get(it), it + 1)).collect(Collectors.joining());
-      String results = function.getType().results().stream().map(it -> "(" + it + ".store)").collect(Collectors.joining());
+      String arguments =
+          IntStream.range(0, parameters.size())
+              .mapToObj(it -> "(%s.const %d)".formatted(parameters.get(it), it + 1))
+              .collect(Collectors.joining());
+      String results =
+          function.getType().results().stream()
+              .map(it -> "(" + it + ".store)")
+              .collect(Collectors.joining());
       String text =
           """
           (module
@@ -248,10 +274,24 @@ GuestExecutor executor = tier.createExecutor();
             (import "pawl" "emit" (func $emit (param i32 i32)))
             (memory (export "memory") 1) (data (i32.const 0) "0123456789") (func (export "on_message"))
             (func (export "on_timer") (param i32) (i32.const 64) (call $tested %s) %s (call $emit (i32.const 0) (i32.const 72)) (return)))
-          """.formatted(names[0], names[1], formatTypes(parameters), formatTypes(function.getType().results()), arguments, results);
-      GuestModule module = new WasmRuntime().load(WatCompiler.compile(text), ExecutionLevel.CURRENT, "a configuration".getBytes(UTF_8));
+          """
+              .formatted(
+                  names[0],
+                  names[1],
+                  formatTypes(parameters),
+                  formatTypes(function.getType().results()),
+                  arguments,
+                  results);
+      GuestModule module =
+          new WasmRuntime()
+              .load(
+                  WatCompiler.compile(text),
+                  ExecutionLevel.CURRENT,
+                  "a configuration".getBytes(UTF_8));
       NativeTestExecutor executor = (NativeTestExecutor) Tier.NATIVE.createExecutor();
-      assertThat(Outcome.run(executor, module, 100_000, 100_000)).as(text).isEqualTo(Outcome.run(interpreter, module, 100_000, 100_000));
+      assertThat(Outcome.run(executor, module, 100_000, 100_000))
+          .as(text)
+          .isEqualTo(Outcome.run(interpreter, module, 100_000, 100_000));
       assertThat(executor.getNeedlessFallbackCount()).as(text).isZero();
     }
   }
@@ -260,4 +300,3 @@ GuestExecutor executor = tier.createExecutor();
     return types.stream().map(ValueType::toString).collect(Collectors.joining(" "));
   }
 }
-

@@ -1,19 +1,18 @@
 package dev.pawl.sandbox;
 
-import java.util.IdentityHashMap;
-import java.lang.foreign.Arena;
-import java.util.Arrays;
+import dev.pawl.sandbox.code.FunctionType;
+import dev.pawl.sandbox.graph.FunctionGraph;
+import dev.pawl.sandbox.graph.Selection;
 import dev.pawl.sandbox.interpreter.CompiledModule;
 import dev.pawl.sandbox.interpreter.ExecutionProfile;
-import dev.pawl.sandbox.graph.FunctionGraph;
-import dev.pawl.sandbox.code.FunctionType;
-import java.util.HashMap;
-import dev.pawl.sandbox.runner.ImageCache;
 import dev.pawl.sandbox.machine.Machine;
-import java.util.Map;
+import dev.pawl.sandbox.runner.ImageCache;
 import dev.pawl.sandbox.runner.NativeCode;
 import dev.pawl.sandbox.runner.NativeRunner;
-import dev.pawl.sandbox.graph.Selection;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+
 /** Repeats the specification suite's calls as machine code, each from the interpreter's state. */
 final class NativeSpecRunner {
   private final Machine machine = new Machine(Arena.ofAuto());
@@ -25,7 +24,9 @@ final class NativeSpecRunner {
     NativeCode code =
         codeByWords.computeIfAbsent(
             snapshot.code(),
-            _ -> NativeTestExecutor.compile(snapshot, new Selection(ExecutionProfile.EMPTY, Selection.Scope.WHOLE_MODULE)));
+            _ ->
+                NativeTestExecutor.compile(
+                    snapshot, new Selection(ExecutionProfile.EMPTY, Selection.Scope.WHOLE_MODULE)));
     runner.prepareCall(snapshot, code, ImageCache.EMPTY, code.findEntry(function), fuelLimit, null);
     for (int index = 0; index < arguments.length; index++) {
       runner.setArgument(index, arguments[index]);

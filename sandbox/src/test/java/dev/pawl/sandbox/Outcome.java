@@ -8,9 +8,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** What the engine can observe of one callback. A trap discards the outputs. */
-public record Outcome(List<ByteBuffer> outputs, List<String> events, String trapMessage, long fuelUsed) {
+public record Outcome(
+    List<ByteBuffer> outputs, List<String> events, String trapMessage, long fuelUsed) {
   /** Runs {@code on_timer(0)} to its end, in slices. */
-  public static Outcome run(GuestExecutor executor, GuestModule module, long fuelLimit, long sliceFuel) {
+  public static Outcome run(
+      GuestExecutor executor, GuestModule module, long fuelLimit, long sliceFuel) {
     return run(executor, module, 0, fuelLimit, sliceFuel);
   }
 

@@ -20,7 +20,7 @@ public final class RecordingHost implements RestartableHost {
   private final byte[] key = "bus-14".getBytes(UTF_8);
 
   public boolean isReplay;
-private byte[] initialState = state;
+  private byte[] initialState = state;
   private int initialOutputCount;
   private int initialEventCount;
 
@@ -32,7 +32,8 @@ private byte[] initialState = state;
   }
 
   @Override
-  public boolean isReplay() { return isReplay;
+  public boolean isReplay() {
+    return isReplay;
   }
 
   @Override

@@ -52,14 +52,18 @@ class ScriptConformanceTest {
     assertThat(expectedResults).hasSizeGreaterThanOrEqualTo(testCases.size());
 
     GuestModule module = new WasmRuntime().load(script.getBytes(UTF_8));
-for (Tier tier : Tier.listAvailable()) {
-if (tier != Tier.PROFILED_NATIVE) {
-assertResults(tier.createExecutor(), module, testCases, expectedResults);
-}
-}
-}
+    for (Tier tier : Tier.listAvailable()) {
+      if (tier != Tier.PROFILED_NATIVE) {
+        assertResults(tier.createExecutor(), module, testCases, expectedResults);
+      }
+    }
+  }
 
-private static void assertResults(GuestExecutor executor, GuestModule module, List<String> testCases, List<String> expectedResults) {
+  private static void assertResults(
+      GuestExecutor executor,
+      GuestModule module,
+      List<String> testCases,
+      List<String> expectedResults) {
     var host = new RecordingHost();
     for (String testCase : testCases) {
       host.input = testCase.getBytes(UTF_8);

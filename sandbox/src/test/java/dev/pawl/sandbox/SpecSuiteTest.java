@@ -1,9 +1,5 @@
 package dev.pawl.sandbox;
 
-import java.util.Arrays;
-import dev.pawl.sandbox.code.FunctionType;
-import dev.pawl.sandbox.api.GuestRuntime;
-import dev.pawl.sandbox.machine.LinearMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,8 +8,10 @@ import com.dylibso.chicory.wabt.Wast2Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.api.Trap;
+import dev.pawl.sandbox.code.FunctionType;
 import dev.pawl.sandbox.decode.ModuleDecoder;
 import dev.pawl.sandbox.decode.ModuleDefinition;
 import dev.pawl.sandbox.decode.WorkBudget;
@@ -21,10 +19,12 @@ import dev.pawl.sandbox.interpreter.CompiledModule;
 import dev.pawl.sandbox.interpreter.Interpreter;
 import dev.pawl.sandbox.loader.ModuleCompiler;
 import dev.pawl.sandbox.loader.ModuleInitializer;
+import dev.pawl.sandbox.machine.LinearMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +52,10 @@ class SpecSuiteTest {
   /** Instances by name; the latest is also under "". A skipped module's value is null. */
   private final Map<String, Instance> instances = new HashMap<>();
 
-  private final NativeSpecRunner nativeRunner = Tier.listAvailable().contains(Tier.NATIVE) ? new NativeSpecRunner() : null;
+  private final NativeSpecRunner nativeRunner =
+      Tier.listAvailable().contains(Tier.NATIVE) ? new NativeSpecRunner() : null;
 
-@TestFactory
+  @TestFactory
   Stream<DynamicTest> bothTiersPassEveryScript() throws IOException {
 
     assumeTrue(Files.isDirectory(SUITE_DIRECTORY), SUITE_DIRECTORY + " is absent");
@@ -77,9 +78,9 @@ class SpecSuiteTest {
     Files.createDirectories(json.getParent());
     Wast2Json.builder().withFile(script.toFile()).withOutput(json.toFile()).build().process();
     instances.clear();
-if (nativeRunner != null) {
-nativeRunner.freeCode();
-}
+    if (nativeRunner != null) {
+      nativeRunner.freeCode();
+    }
     for (JsonNode command : new ObjectMapper().readTree(json.toFile()).get("commands")) {
       try {
         String outcome = runCommand(command, json.getParent());
@@ -152,18 +153,18 @@ nativeRunner.freeCode();
     }
     Interpreter runner = instance.runner();
     long[] arguments = new long[action.get("args").size()];
-Arrays.setAll(arguments, i -> parseValue(action.get("args").get(i)));
+    Arrays.setAll(arguments, i -> parseValue(action.get("args").get(i)));
     int function = instance.definition().exportedFunctions.get(action.get("field").asText());
     // Starting from a snapshot makes the first touches, and so the fuel, the same on both tiers.
-CompiledModule snapshot = runner.captureInitialState(instance.module());
-runner.reset(snapshot);
-for (int i = 0; i < arguments.length; i++) {
-runner.setArgument(i, arguments[i]);
-}
-Trap trap = runner.invoke(snapshot, snapshot.getFunctionEntry(function), FUEL_LIMIT, null);
-if (nativeRunner != null) {
-COUNTS.merge(compareNativeTier(snapshot, function, arguments, runner), 1, Integer::sum);
-}
+    CompiledModule snapshot = runner.captureInitialState(instance.module());
+    runner.reset(snapshot);
+    for (int i = 0; i < arguments.length; i++) {
+      runner.setArgument(i, arguments[i]);
+    }
+    Trap trap = runner.invoke(snapshot, snapshot.getFunctionEntry(function), FUEL_LIMIT, null);
+    if (nativeRunner != null) {
+      COUNTS.merge(compareNativeTier(snapshot, function, arguments, runner), 1, Integer::sum);
+    }
     if (command.has("text")) {
       assertThat(trap).hasMessageStartingWith(command.get("text").asText());
     } else {
@@ -178,29 +179,31 @@ COUNTS.merge(compareNativeTier(snapshot, function, arguments, runner), 1, Intege
   }
 
   /** Returns the outcome under which the comparison with {@code interpreter}'s call is counted. */
-private String compareNativeTier(CompiledModule snapshot, int function, long[] arguments, Interpreter interpreter) {
-boolean hasReturned = nativeRunner.invoke(snapshot, function, arguments, FUEL_LIMIT);
-LinearMemory memory = interpreter.getMachine().memory;
-if (memory.getSizeBytes() > GuestRuntime.MAX_MEMORY_BYTES) {
-assertThat(hasReturned).isFalse();
-return "native tier fell back: memory above a guest's limit";
-}
-assertThat(hasReturned).isEqualTo(interpreter.getTrap() == null);
-if (!hasReturned) {
-return "native tier fell back: trap";
-}
-FunctionType type = snapshot.getFunctionType(function);
-for (int i = 0; i < type.results().size(); i++) {
-assertThat(nativeRunner.getResult(type, i)).isEqualTo(interpreter.getResult(i));
-}
-assertThat(nativeRunner.getFuelUsed()).isEqualTo(interpreter.getFuelUsed());
-int comparedBytes = Math.min(memory.getSizeBytes(), 1024);
-memory.map(0, comparedBytes);
-assertThat(nativeRunner.readMemory(comparedBytes)).isEqualTo(Arrays.copyOf(memory.getBytes(), comparedBytes));
-return "native tier passed";
-}
+  private String compareNativeTier(
+      CompiledModule snapshot, int function, long[] arguments, Interpreter interpreter) {
+    boolean hasReturned = nativeRunner.invoke(snapshot, function, arguments, FUEL_LIMIT);
+    LinearMemory memory = interpreter.getMachine().memory;
+    if (memory.getSizeBytes() > GuestRuntime.MAX_MEMORY_BYTES) {
+      assertThat(hasReturned).isFalse();
+      return "native tier fell back: memory above a guest's limit";
+    }
+    assertThat(hasReturned).isEqualTo(interpreter.getTrap() == null);
+    if (!hasReturned) {
+      return "native tier fell back: trap";
+    }
+    FunctionType type = snapshot.getFunctionType(function);
+    for (int i = 0; i < type.results().size(); i++) {
+      assertThat(nativeRunner.getResult(type, i)).isEqualTo(interpreter.getResult(i));
+    }
+    assertThat(nativeRunner.getFuelUsed()).isEqualTo(interpreter.getFuelUsed());
+    int comparedBytes = Math.min(memory.getSizeBytes(), 1024);
+    memory.map(0, comparedBytes);
+    assertThat(nativeRunner.readMemory(comparedBytes))
+        .isEqualTo(Arrays.copyOf(memory.getBytes(), comparedBytes));
+    return "native tier passed";
+  }
 
-/** Stricter than the suite: wherever it allows several NaNs, only the canonical one passes. */
+  /** Stricter than the suite: wherever it allows several NaNs, only the canonical one passes. */
   private static long parseValue(JsonNode value) {
     String text = value.get("value").asText();
     boolean isNarrow = value.get("type").asText().endsWith("32");

@@ -44,7 +44,8 @@ final class V8Oracle implements AutoCloseable {
   /** Shared, so that each guest starts on the stale memory and registers of the last. */
   private final GuestExecutor executor = runtime.createExecutor();
 
-private final GuestExecutor nativeExecutor = Tier.listAvailable().contains(Tier.NATIVE) ? Tier.NATIVE.createExecutor() : null;
+  private final GuestExecutor nativeExecutor =
+      Tier.listAvailable().contains(Tier.NATIVE) ? Tier.NATIVE.createExecutor() : null;
 
   /** Fails on the first callback whose result differs, and names it with {@code describeCase}. */
   void assertSameResults(Guest guest, IntFunction<String> describeCase)
@@ -61,13 +62,16 @@ private final GuestExecutor nativeExecutor = Tier.listAvailable().contains(Tier.
       if (!Arrays.equals(actual, expected)) {
         fail(
             "%s: V8 gives %s, the sandbox %s",
-            describeCase.apply(id), format(expected), format(actual)); }
-if (nativeExecutor != null) {
-Trap nativeTrap = nativeExecutor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
-if (!String.valueOf(nativeTrap).equals(String.valueOf(trap)) || nativeExecutor.getFuelUsed() != executor.getFuelUsed() || (trap == null && !Arrays.equals(host.outputs.removeLast(), expected))) {
-fail("%s: the native tier's output, trap or fuel differs", describeCase.apply(id));
-}
-}
+            describeCase.apply(id), format(expected), format(actual));
+      }
+      if (nativeExecutor != null) {
+        Trap nativeTrap = nativeExecutor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
+        if (!String.valueOf(nativeTrap).equals(String.valueOf(trap))
+            || nativeExecutor.getFuelUsed() != executor.getFuelUsed()
+            || (trap == null && !Arrays.equals(host.outputs.removeLast(), expected))) {
+          fail("%s: the native tier's output, trap or fuel differs", describeCase.apply(id));
+        }
+      }
     }
     assertThat(reply.remaining()).as("bytes of further outputs").isZero();
   }

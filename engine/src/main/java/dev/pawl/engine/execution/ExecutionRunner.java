@@ -67,7 +67,8 @@ final class ExecutionRunner {
       logs.setCallback(stream, module, execution.getInvocation());
       boolean hasEnded = step.isStarted ? context.resume() : startStep(execution, step, module);
       fuel += context.getSliceElapsedFuel();
-scheduler.correctShare(stream.tenant(), context.getSliceElapsedFuel() - context.getSliceFuelUsed());
+      scheduler.correctShare(
+          stream.tenant(), context.getSliceElapsedFuel() - context.getSliceFuelUsed());
       if (!hasEnded) {
         scheduler.chargeFuel(stream.tenant(), context.getSliceFuelUsed());
         return;

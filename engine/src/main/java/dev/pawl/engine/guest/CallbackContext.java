@@ -61,8 +61,8 @@ public final class CallbackContext implements RestartableHost {
   private long fuelLimit;
   private long fuelUsed;
   private long sliceFuelUsed;
-private long elapsedFuel;
-private long sliceElapsedFuel;
+  private long elapsedFuel;
+  private long sliceElapsedFuel;
   private int effectBytes;
 
   /** The lines of the callback's current run, and the most of any run, which the sink has. */
@@ -123,8 +123,8 @@ private long sliceElapsedFuel;
   private boolean endSlice(boolean hasEnded) {
     sliceFuelUsed = executor.getFuelUsed() - fuelUsed;
     fuelUsed += sliceFuelUsed;
-sliceElapsedFuel = executor.getElapsedFuel() - elapsedFuel;
-elapsedFuel += sliceElapsedFuel;
+    sliceElapsedFuel = executor.getElapsedFuel() - elapsedFuel;
+    elapsedFuel += sliceElapsedFuel;
     return hasEnded;
   }
 
@@ -240,11 +240,11 @@ elapsedFuel += sliceElapsedFuel;
   }
 
   /** Returns the last slice's part of {@link GuestExecutor#getElapsedFuel}. */
-public long getSliceElapsedFuel() {
-return sliceElapsedFuel;
-}
+  public long getSliceElapsedFuel() {
+    return sliceElapsedFuel;
+  }
 
-/** Returns what it costs to log and apply the last callback's checkpoint. */
+  /** Returns what it costs to log and apply the last callback's checkpoint. */
   public long getCheckpointFuel() {
     return CHECKPOINT_FUEL
         + invocation.getKey().getLength()

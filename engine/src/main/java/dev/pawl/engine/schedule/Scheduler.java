@@ -136,14 +136,15 @@ public final class Scheduler {
   }
 
   /**
-* Adds {@code fuel}, which may be negative, to the tenant's use of the turn but not of its quota. So turns and shares keep their duration, whichever tier runs a callback.
-*/
-public void correctShare(Tenant tenant, long fuel) {
-usedFuel += fuel;
-tenant.correctShare(fuel);
-}
+   * Adds {@code fuel}, which may be negative, to the tenant's use of the turn but not of its quota.
+   * So turns and shares keep their duration, whichever tier runs a callback.
+   */
+  public void correctShare(Tenant tenant, long fuel) {
+    usedFuel += fuel;
+    tenant.correctShare(fuel);
+  }
 
-/** {@code exemptFuel} is the part of {@code fuel} that does not count toward the quota. */
+  /** {@code exemptFuel} is the part of {@code fuel} that does not count toward the quota. */
   private void chargeFuel(Tenant tenant, long fuel, long exemptFuel) {
     usedFuel += fuel;
     tenant.chargeFuel(fuel, fuel - exemptFuel, nowNanos);

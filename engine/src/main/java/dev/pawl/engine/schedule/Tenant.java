@@ -138,10 +138,10 @@ public final class Tenant {
   }
 
   void correctShare(long fuel) {
-fuelDebt += fuel;
-}
+    fuelDebt += fuel;
+  }
 
-/** Returns whether the tenant adds too little to a flush to be made to wait for one. */
+  /** Returns whether the tenant adds too little to a flush to be made to wait for one. */
   boolean isLightWriter(long nowNanos) {
     return lightRate.getReadyNanos() <= nowNanos;
   }

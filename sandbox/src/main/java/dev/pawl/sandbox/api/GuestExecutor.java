@@ -37,13 +37,15 @@ public interface GuestExecutor {
   long getFuelUsed();
 
   /**
-* Returns the fuel that the interpreter would use in the time that the last callback has taken so far. It is less than {@link #getFuelUsed} for machine code, and more for a callback that ran twice.
-*/
-default long getElapsedFuel() {
-return getFuelUsed();
-}
+   * Returns the fuel that the interpreter would use in the time that the last callback has taken so
+   * far. It is less than {@link #getFuelUsed} for machine code, and more for a callback that ran
+   * twice.
+   */
+  default long getElapsedFuel() {
+    return getFuelUsed();
+  }
 
-/** Returns the heap that the linear memory takes. */
+  /** Returns the heap that the linear memory takes. */
   default long getMemoryBytes() {
     return 0;
   }

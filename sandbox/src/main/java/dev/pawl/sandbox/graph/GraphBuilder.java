@@ -208,7 +208,6 @@ final class GraphBuilder {
       case Op.GLOBAL_GET -> add(op, getValue(a)).immediate = Instruction.getImmediate(word);
       case Op.GLOBAL_SET -> add(op, null, getValue(b)).immediate = Instruction.getImmediate(word);
       case Op.RETURN -> {
-        
         for (int index = 1; index < d; index++) {
           add(Node.SET_RESULT, null, getValue(b + index)).immediate = index;
         }
@@ -322,7 +321,7 @@ final class GraphBuilder {
             ? module.getFunctionType((int) target)
             : module.types().functions().get((int) target);
     block.fuelWords += type.results().size() / 2;
-graph.maxCallRegister = Math.max(graph.maxCallRegister, getB(word));
+    graph.maxCallRegister = Math.max(graph.maxCallRegister, getB(word));
     Node call = add(op, type.results().isEmpty() ? null : getValue(getA(word)), inputs);
     call.immediate = target;
     call.type = type;

@@ -68,8 +68,8 @@ final class TieredExecutor implements GuestExecutor {
   /** What earlier slices have reported, so that the fuel of a second run is not billed again. */
   private long fuelUsed;
 
-/** The {@link #getElapsedFuel} of all but the interpreter's current run. */
-private long earlierElapsedFuel;
+  /** The {@link #getElapsedFuel} of all but the interpreter's current run. */
+  private long earlierElapsedFuel;
 
   TieredExecutor(TierServices services) {
     this.services = services;
@@ -89,7 +89,7 @@ private long earlierElapsedFuel;
     ActiveModule active = module.active;
     RestartableHost restartable = host instanceof RestartableHost it && !it.isReplay() ? it : null;
     fuelUsed = 0;
-earlierElapsedFuel = 0;
+    earlierElapsedFuel = 0;
     if (restartable == null || !module.hasCallback(callback)) {
       active = null;
     }
@@ -141,11 +141,12 @@ earlierElapsedFuel = 0;
   }
 
   @Override
-public long getElapsedFuel() {
-return earlierElapsedFuel + (mode == Mode.NATIVE ? 0 : interpreter.getFuelUsed());
-}
+  public long getElapsedFuel() {
+    return earlierElapsedFuel + (mode == Mode.NATIVE ? 0 : interpreter.getFuelUsed());
+  }
 
-@Override public long getMemoryBytes() {
+  @Override
+  public long getMemoryBytes() {
     return interpreter.getMemoryBytes();
   }
 
@@ -205,19 +206,19 @@ return earlierElapsedFuel + (mode == Mode.NATIVE ? 0 : interpreter.getFuelUsed()
   /** Most code is ten times faster than on the interpreter, but some is not faster at all. */
   private NativeRunner.Status runForSliceTime(NativeRunner runner, long sliceFuel) {
     LongSupplier clock = services.config.nanoClock();
-long startNanos = clock.getAsLong();
-long startFuel = runner.getFuelUsed();
-try {
-NativeRunner.Status status;
-long elapsedFuel;
-do {
-status = runner.runSlice(sliceFuel);
-elapsedFuel = (long) ((clock.getAsLong() - startNanos) / NANOS_PER_FUEL);
-} while (status == NativeRunner.Status.SUSPENDED && elapsedFuel < sliceFuel);
-// A thread that was preempted must not cost the tenant its share.
-earlierElapsedFuel += Math.min(elapsedFuel, runner.getFuelUsed() - startFuel);
-return status;
-} finally {
+    long startNanos = clock.getAsLong();
+    long startFuel = runner.getFuelUsed();
+    try {
+      NativeRunner.Status status;
+      long elapsedFuel;
+      do {
+        status = runner.runSlice(sliceFuel);
+        elapsedFuel = (long) ((clock.getAsLong() - startNanos) / NANOS_PER_FUEL);
+      } while (status == NativeRunner.Status.SUSPENDED && elapsedFuel < sliceFuel);
+      // A thread that was preempted must not cost the tenant its share.
+      earlierElapsedFuel += Math.min(elapsedFuel, runner.getFuelUsed() - startFuel);
+      return status;
+    } finally {
       Reference.reachabilityFence(this); // Its cleaner unmaps the guest's memory.
     }
   }
@@ -266,7 +267,7 @@ return status;
     if (!hasDiffered) {
       // The host itself may have changed between slices, as when the stream of a send is removed.
       hasDiffered = true;
-earlierElapsedFuel = getElapsedFuel();
+      earlierElapsedFuel = getElapsedFuel();
       requireNonNull(host).restartCallback();
       return startNative(current, sliceFuel);
     }

@@ -1,30 +1,32 @@
 package dev.pawl.sandbox.tier;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.pawl.sandbox.Guests;
+import dev.pawl.sandbox.Outcome;
+import dev.pawl.sandbox.RecordingHost;
+import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.Callback;
-import java.util.stream.Collectors;
-import java.util.Deque;
-import org.junit.jupiter.params.provider.EnumSource;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestModule;
-import dev.pawl.sandbox.Guests;
-import java.util.stream.IntStream;
 import dev.pawl.sandbox.api.InvalidModuleException;
-import java.util.List;
 import dev.pawl.sandbox.runner.NativePlatform;
 import dev.pawl.sandbox.runner.NativeRunner;
-import dev.pawl.sandbox.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.pawl.sandbox.RecordingHost;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.pawl.sandbox.WasmRuntime;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 class TieredRuntimeTest {
   private static final long FUEL_LIMIT = 1_000_000;
   private static final int TENANT_ID = 7;
@@ -42,7 +44,10 @@ class TieredRuntimeTest {
       """
           .formatted(
               IntStream.range(1, 40)
-                  .mapToObj(it -> "(if (i32.eq (local.get $path) (i32.const #)) (then (i32.store (i32.const 0) (i32.const #))))".replace("#", "" + it))
+                  .mapToObj(
+                      it ->
+                          "(if (i32.eq (local.get $path) (i32.const #)) (then (i32.store (i32.const 0) (i32.const #))))"
+                              .replace("#", "" + it))
                   .collect(Collectors.joining()));
 
   private final Deque<Runnable> tasks = new ArrayDeque<>();
@@ -62,7 +67,11 @@ class TieredRuntimeTest {
     runtime =
         new TieredRuntime(
             new WasmRuntime(),
-            new TierConfig(capacityBytes, interpretedModuleIds, (_, task) -> tasks.add(task), () -> nowNanos += clockStepNanos));
+            new TierConfig(
+                capacityBytes,
+                interpretedModuleIds,
+                (_, task) -> tasks.add(task),
+                () -> nowNanos += clockStepNanos));
     executor = runtime.createExecutor();
   }
 
@@ -82,9 +91,13 @@ class TieredRuntimeTest {
     }
   }
 
-  /** Compares each callback with the interpreter, and returns how many machine code has finished. */
+  /**
+   * Compares each callback with the interpreter, and returns how many machine code has finished.
+   */
   private long runCallbacks(GuestModule module, int argument, int count) {
-    Outcome expected = Outcome.run(interpreter, ((TieredModule) module).compiled, argument, FUEL_LIMIT, FUEL_LIMIT);
+    Outcome expected =
+        Outcome.run(
+            interpreter, ((TieredModule) module).compiled, argument, FUEL_LIMIT, FUEL_LIMIT);
     long previousCount = countNativeRuns();
     for (int index = 0; index < count; index++) {
       assertThat(Outcome.run(executor, module, argument, FUEL_LIMIT, 3_000)).isEqualTo(expected);
@@ -99,7 +112,8 @@ class TieredRuntimeTest {
 
   @Test
   void tieredModuleForwardsEveryMethod() {
-    assertThat(TieredModule.class.getMethods()).noneMatch(it -> it.getDeclaringClass() == GuestModule.class);
+    assertThat(TieredModule.class.getMethods())
+        .noneMatch(it -> it.getDeclaringClass() == GuestModule.class);
   }
 
   @Test
@@ -112,7 +126,8 @@ class TieredRuntimeTest {
 
   @Test
   void shortCallbacksAreNeverCompiled() throws Exception {
-    GuestModule module = activate(TENANT_ID, Guests.compile(1, "(func (export \"on_timer\") (param i32))", ""));
+    GuestModule module =
+        activate(TENANT_ID, Guests.compile(1, "(func (export \"on_timer\") (param i32))", ""));
     assertThat(runCallbacks(module, 0, 100)).isZero();
     assertThat(runtime.getUsedBytes()).isZero();
   }
@@ -150,13 +165,16 @@ class TieredRuntimeTest {
     clockStepNanos = 1_000_000;
     long previousFuel = 0;
     int sliceCount = 0;
-    for (boolean hasEnded = executor.start(module, Callback.TIMER, -1, FUEL_LIMIT, 1_000, new RecordingHost()); !hasEnded; hasEnded = executor.resume(1_000)) {
+    for (boolean hasEnded =
+            executor.start(module, Callback.TIMER, -1, FUEL_LIMIT, 1_000, new RecordingHost());
+        !hasEnded;
+        hasEnded = executor.resume(1_000)) {
       assertThat(executor.getFuelUsed()).isBetween(previousFuel, previousFuel + 1_100);
       previousFuel = executor.getFuelUsed();
       sliceCount++;
     }
     assertThat(executor.getElapsedFuel()).isGreaterThan(executor.getFuelUsed() * 3 / 2);
-assertThat(sliceCount).as("the slices of both runs").isBetween(14, 16);
+    assertThat(sliceCount).as("the slices of both runs").isBetween(14, 16);
     assertThat(executor.getFuelUsed()).isBetween(previousFuel, previousFuel + 1_100);
   }
 
@@ -165,9 +183,10 @@ assertThat(sliceCount).as("the slices of both runs").isBetween(14, 16);
     GuestModule module = activate(TENANT_ID);
     runCallbacks(module, 0, 20);
     clockStepNanos = 500; // For 1,000 fuel, which take the interpreter 1,600 ns.
-    assertThat(executor.start(module, Callback.TIMER, 0, FUEL_LIMIT, 1_000, new RecordingHost())).isFalse();
+    assertThat(executor.start(module, Callback.TIMER, 0, FUEL_LIMIT, 1_000, new RecordingHost()))
+        .isFalse();
     assertThat(executor.getFuelUsed()).isBetween(4_000L, 4_200L);
-assertThat(executor.getElapsedFuel()).isEqualTo(1_250);
+    assertThat(executor.getElapsedFuel()).isEqualTo(1_250);
   }
 
   @Test
@@ -193,8 +212,10 @@ assertThat(executor.getElapsedFuel()).isEqualTo(1_250);
     runCallbacks(module, 1, 20);
     // Only the interpreter sees this change of a constant.
     long[] code = ((TieredModule) module).compiled.code();
-    code[IntStream.range(0, code.length).filter(it -> code[it] == 4096).findFirst().orElseThrow()]++;
-    Outcome expected = Outcome.run(interpreter, ((TieredModule) module).compiled, 1, FUEL_LIMIT, FUEL_LIMIT);
+    code[
+        IntStream.range(0, code.length).filter(it -> code[it] == 4096).findFirst().orElseThrow()]++;
+    Outcome expected =
+        Outcome.run(interpreter, ((TieredModule) module).compiled, 1, FUEL_LIMIT, FUEL_LIMIT);
 
     Outcome outcome = null;
     for (int count = 0; runtime.getCount(TierEvent.DIFFERENCES) == 0; count++) {
@@ -260,7 +281,8 @@ assertThat(executor.getElapsedFuel()).isEqualTo(1_250);
   @Test
   void linearMemoryBeyondTheCapacityIsInterpreted() throws Exception {
     createRuntime(16 << 20, Set.of());
-    assertThat(runCallbacks(activate(TENANT_ID, Guests.compile(64, FIELDS, "")), 0, 40)).isPositive();
+    assertThat(runCallbacks(activate(TENANT_ID, Guests.compile(64, FIELDS, "")), 0, 40))
+        .isPositive();
     assertThat(runCallbacks(activate(TENANT_ID, Guests.compile(200, FIELDS, "")), 0, 40)).isZero();
     assertThat(runCallbacks(activate(TENANT_ID), 0, 40)).isPositive();
   }
@@ -269,9 +291,15 @@ assertThat(executor.getElapsedFuel()).isEqualTo(1_250);
   void moduleBeyondTheCompilersLimitsStaysInterpreted() throws Exception {
     // Each of many blocks has thousands of live locals.
     int localCount = 3_000;
-    String sums = IntStream.range(1, localCount).mapToObj(it -> "(local.set 1 (i32.add (local.get 1) (local.get " + it + ")))").collect(Collectors.joining());
-    String branches = "(block (br_if 0 (local.get 0)) (local.set 1 (i32.const 1)))".repeat(localCount);
-    String fields = "(func (export \"on_timer\") (param i32) (local %s) %s %s)".formatted("i32 ".repeat(localCount), branches, sums);
+    String sums =
+        IntStream.range(1, localCount)
+            .mapToObj(it -> "(local.set 1 (i32.add (local.get 1) (local.get " + it + ")))")
+            .collect(Collectors.joining());
+    String branches =
+        "(block (br_if 0 (local.get 0)) (local.set 1 (i32.const 1)))".repeat(localCount);
+    String fields =
+        "(func (export \"on_timer\") (param i32) (local %s) %s %s)"
+            .formatted("i32 ".repeat(localCount), branches, sums);
     GuestModule module = activate(TENANT_ID, Guests.compile(1, fields, ""));
     for (int index = 0; index < 40; index++) {
       assertThat(runCallbacks(module, index % 2, 1)).isZero();
@@ -284,7 +312,9 @@ assertThat(executor.getElapsedFuel()).isEqualTo(1_250);
   @EnumSource(names = {"INITIALIZER", "SECOND_SCRIPT_ENGINE", "THIRD_SCRIPT_ENGINE"})
   void scriptsRunAsMachineCodeFromTheirFirstCallback(ExecutionLevel level) throws Exception {
     for (int index = 0; index < 3; index++) {
-      String script = "export function onMessage() {} export function onTimer(id, context) { context.emit([id, %d, /a+/.exec('caat')]); }".formatted(index);
+      String script =
+          "export function onMessage() {} export function onTimer(id, context) { context.emit([id, %d, /a+/.exec('caat')]); }"
+              .formatted(index);
       GuestModule module = runtime.load(script.getBytes(UTF_8), level, new byte[0]);
       runtime.activate(module, index, script);
       runTasks();
