@@ -232,7 +232,10 @@ class NativeCodeTest {
         """;
     GuestExecutor executor = Tier.NATIVE.createExecutor();
     for (int timerId : List.of(0, 1)) { // The second is abandoned while it is suspended.
-      String fields = "(data (i32.const 1024) \"secret\") (func (export \"on_timer\") (param i32) (drop (i32.load (i32.const 1024)))" + writer + ")";
+      String fields =
+          "(data (i32.const 1024) \"secret\") (func (export \"on_timer\") (param i32) (drop (i32.load (i32.const 1024)))"
+              + writer
+              + ")";
       executor.start(
           Guests.load(1, fields, ""),
           Callback.TIMER,

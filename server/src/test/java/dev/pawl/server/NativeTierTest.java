@@ -13,9 +13,12 @@ class NativeTierTest {
 
   @Test
   void crashesOfProcessesWithTheSamePidAreAllRemembered() throws IOException {
-    Files.writeString(directory.resolve("hs_err_pid2.log"), "XMM[15]=0x0000000000000000 0x0000000000000009");
+    Files.writeString(
+        directory.resolve("hs_err_pid2.log"), "XMM[15]=0x0000000000000000 0x0000000000000009");
     for (long moduleId : new long[] {5, -6}) {
-      Files.writeString(directory.resolve("hs_err_pid1.log"), "XMM[15]=0x7061776c2d69643a 0x%016x".formatted(moduleId));
+      Files.writeString(
+          directory.resolve("hs_err_pid1.log"),
+          "XMM[15]=0x7061776c2d69643a 0x%016x".formatted(moduleId));
       assertThat(NativeTier.readCrashedModuleIds(directory)).contains(moduleId);
     }
 

@@ -50,7 +50,9 @@ class CallbackRestartTest {
   @Test
   void tiersHaveTheSameEffectsLogsSeedsAndFuel() throws Exception {
     assumeTrue(NativePlatform.findObstacle() == null);
-    var tiered = new TieredRuntime(new WasmRuntime(), new TierConfig(1 << 24, Set.of(), (_, task) -> task.run(), () -> 0));
+    var tiered =
+        new TieredRuntime(
+            new WasmRuntime(), new TierConfig(1 << 24, Set.of(), (_, task) -> task.run(), () -> 0));
 
     assertThat(runCallbacks(tiered)).isEqualTo(runCallbacks(new WasmRuntime()));
     assertThat(tiered.getCount(TierEvent.CALLBACKS)).isGreaterThan(9_000);
@@ -67,7 +69,10 @@ class CallbackRestartTest {
     List<String> events = new ArrayList<>();
     for (int index = 0; index < 10_000; index++) {
       Invocation invocation = new Invocation().setMessage(key, key).setNewValues(1, index, seeds);
-      assertThat(context.start(module, invocation, new byte[4], 0, 4, line -> events.add(line.decodeText()))).isTrue();
+      assertThat(
+              context.start(
+                  module, invocation, new byte[4], 0, 4, line -> events.add(line.decodeText())))
+          .isTrue();
       events.add(context.hashEffects() + " " + context.getFuelUsed() + " " + context.getTrap());
     }
     return events;

@@ -1,26 +1,28 @@
 package dev.pawl.sandbox.runner;
 
-import java.lang.foreign.Arena;
-import java.util.ArrayList;
-import dev.pawl.sandbox.api.Callback;
-import dev.pawl.sandbox.interpreter.CompiledModule;
-import dev.pawl.sandbox.interpreter.ExecutionProfile;
-import java.nio.file.Files;
-import dev.pawl.sandbox.Guests;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import java.util.List;
-import dev.pawl.sandbox.machine.Machine;
-import java.lang.foreign.MemorySegment;
-import dev.pawl.sandbox.NativeTestExecutor;
-import java.nio.file.Path;
-import dev.pawl.sandbox.graph.Selection;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.pawl.sandbox.WasmRuntime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.pawl.sandbox.Guests;
+import dev.pawl.sandbox.NativeTestExecutor;
+import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.sandbox.api.Callback;
+import dev.pawl.sandbox.graph.Selection;
+import dev.pawl.sandbox.interpreter.CompiledModule;
+import dev.pawl.sandbox.interpreter.ExecutionProfile;
+import dev.pawl.sandbox.machine.Machine;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class CrashReportsTest {
   private static final long MODULE_ID = 0x8123_4567_89AB_CDEFL;
 
@@ -30,9 +32,12 @@ class CrashReportsTest {
   public static void main(String[] arguments) throws Exception {
     byte[] wasm = Guests.compile(1, "", "(loop (br 0))");
     CompiledModule module = (CompiledModule) new WasmRuntime().load(wasm);
-    NativeCode code = NativeTestExecutor.compile(module, new Selection(ExecutionProfile.EMPTY, Selection.Scope.WHOLE_MODULE));
+    NativeCode code =
+        NativeTestExecutor.compile(
+            module, new Selection(ExecutionProfile.EMPTY, Selection.Scope.WHOLE_MODULE));
     NativeRunner runner = new NativeRunner(new Machine(Arena.ofAuto()), _ -> true);
-    runner.prepareCall(module, code, ImageCache.EMPTY, code.findEntry(Callback.MESSAGE), 1_000_000, null);
+    runner.prepareCall(
+        module, code, ImageCache.EMPTY, code.findEntry(Callback.MESSAGE), 1_000_000, null);
     runner.setModuleId(MODULE_ID);
     runner.runSlice(100);
     if (arguments.length > 0) {
@@ -53,7 +58,10 @@ class CrashReportsTest {
     Path logFile = directory.resolve("error-" + arguments.length + ".log");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"));
+    command.addAll(
+        List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"));
     command.addAll(List.of("-XX:-CreateCoredumpOnCrash", "-XX:ErrorFile=" + logFile));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
     command.addAll(List.of(arguments));
