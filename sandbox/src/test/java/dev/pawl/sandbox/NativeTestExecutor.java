@@ -115,7 +115,11 @@ public final class NativeTestExecutor implements GuestExecutor {
       code.free();
       code = null;
     }
-    code = compile(module, new Selection(profile, scope));
+    // As on a node, the last compilation may take a wider scope, with the same profile.
+    Selection.Scope[] scopes = Selection.Scope.values();
+    boolean isLast = compilationCount == MAX_COMPILATIONS_PER_MODULE - 1;
+    Selection.Scope nextScope = isLast ? scopes[module.code().length % scopes.length] : scope;
+    code = compile(module, new Selection(profile, nextScope));
     compilationCount++;
   }
 

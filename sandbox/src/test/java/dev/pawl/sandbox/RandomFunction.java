@@ -4,6 +4,7 @@ import static dev.pawl.sandbox.Operator.TYPES;
 import static dev.pawl.sandbox.RandomModule.DATA_BYTES;
 import static dev.pawl.sandbox.RandomModule.IMPORTS;
 import static dev.pawl.sandbox.code.ValueType.I32;
+import static dev.pawl.sandbox.code.ValueType.I64;
 
 import dev.pawl.sandbox.code.FunctionType;
 import dev.pawl.sandbox.code.ValueType;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Generates the body of one function of a {@link RandomModule}. */
 final class RandomFunction {
@@ -25,8 +27,34 @@ final class RandomFunction {
           .filter(operator -> !operator.name().matches(".*(load|store|tee).*"))
           .collect(Collectors.groupingBy(Operator::resultType));
 
-  private static final List<Operator> ACCESSES =
-      Operator.ALL.stream().filter(it -> it.name().matches(".*(load|store).*")).toList();
+  private static final Map<String, Operator> OPERATORS_BY_NAME =
+      Operator.ALL.stream().collect(Collectors.toMap(Operator::name, operator -> operator));
+
+  private static final Map<ValueType, List<Operator>> LOADS_BY_TYPE =
+      Operator.ALL.stream()
+          .filter(operator -> operator.name().contains("load"))
+          .collect(Collectors.groupingBy(Operator::resultType));
+
+  private static final List<Operator> STORES =
+      Operator.ALL.stream().filter(Operator::isStore).toList();
+
+  /** Producers and their consumers that become one instruction, and would seldom meet by chance. */
+  private static final Map<ValueType, List<List<Operator>>> PAIRS_BY_RESULT_TYPE =
+      Stream.of(
+              """
+              i32.mul i32.add, i32.shl i32.add, i32.shl i32.or, i32.shr_u i32.and, i32.xor i32.mul
+              i32.xor i32.sub, i32.and i32.eqz, i64.and i64.eqz, f64.lt i32.eqz, f64.le i32.eqz
+              i64.mul i64.add, i64.xor i64.mul, i64.shr_u i64.xor, i64.rotl i64.xor, i64.mul i64.rotl
+              f64.mul f64.add, f64.sub f64.mul"""
+                  .split(", |\n", -1))
+          .map(pair -> Stream.of(pair.split(" ", -1)).map(OPERATORS_BY_NAME::get).toList())
+          .collect(Collectors.groupingBy(pair -> pair.getLast().resultType()));
+
+  /** A block that encloses the current instruction. A branch to it takes {@code operandTypes}. */
+  private record Label(boolean isLoop, List<ValueType> operandTypes) {
+    static final Label BLOCK = new Label(false, List.of());
+    static final Label LOOP = new Label(true, List.of());
+  }
 
   private final SplittableRandom random;
   private final List<FunctionType> types;
@@ -35,8 +63,14 @@ final class RandomFunction {
   private final List<ValueType> locals;
   private final WasmWriter code = new WasmWriter();
 
-  /** Whether each enclosing label is a loop, outermost first. */
-  private final List<Boolean> labels = new ArrayList<>();
+  /** Outermost first. */
+  private final List<Label> labels = new ArrayList<>();
+
+  /** The locals that are neither pointers nor the counter. */
+  private final Map<ValueType, List<Integer>> localsByType;
+
+  /** Bounds the nesting of statements in expressions. */
+  private int remainingValueBlockCount = 6;
 
   RandomFunction(SplittableRandom random, List<FunctionType> types, int functionIndex) {
     this.random = random;
@@ -45,8 +79,14 @@ final class RandomFunction {
     type = types.get(functionIndex);
     locals = new ArrayList<>(type.parameters());
     locals.addAll(Collections.nCopies(POINTER_COUNT + 1, I32));
-    int localsPerType = random.nextInt(12) == 0 ? 40 : random.nextInt(1, 5);
+    int localsPerType = isRare(12) ? random.nextInt(20, 100) : random.nextInt(1, 5);
     TYPES.forEach(valueType -> locals.addAll(Collections.nCopies(localsPerType, valueType)));
+    int firstReserved = type.parameters().size();
+    localsByType =
+        IntStream.range(0, locals.size())
+            .filter(index -> index < firstReserved || index > firstReserved + POINTER_COUNT)
+            .boxed()
+            .collect(Collectors.groupingBy(locals::get));
   }
 
   WasmWriter createBody() {
@@ -56,6 +96,9 @@ final class RandomFunction {
     for (int count = random.nextInt(4); count > 0; count--) {
       writePointerUpdate();
     }
+    if (isRare(25)) {
+      writeLongSequence();
+    }
     writeStatements(random.nextInt(1, 12), 4);
     for (int count = random.nextInt(6); count > 0; count--) {
       int local = random.nextInt(locals.size());
@@ -63,6 +106,24 @@ final class RandomFunction {
     }
     type.results().forEach(result -> writeExpression(result, 2));
     return code.writeHex("0b");
+  }
+
+  /**
+   * Exceeds the compiler's limits on constants in registers, on checked ranges, and on the words
+   * between two fuel tests.
+   */
+  private void writeLongSequence() {
+    boolean hasConstantAddresses = random.nextBoolean();
+    for (int count = random.nextInt(isRare(8) ? 1500 : 200); count > 0; count--) {
+      if (hasConstantAddresses) {
+        code.writeConstant(I32, random.nextInt(60_000));
+      } else {
+        code.writeHex("20").writeNumber(pickPointer());
+      }
+      code.writeHex("2900").writeNumber(hasConstantAddresses ? 0 : random.nextInt(40_000));
+      RandomModule.writeAccumulation(
+          I64, code.writeConstant(I64, random.nextLong()).writeHex("85"));
+    }
   }
 
   private void writeStatements(int count, int depth) {
@@ -81,7 +142,7 @@ final class RandomFunction {
       writeExpression(I32, 2);
     }
     code.writeHex(List.of("0440", "0240", "0340", "0240").get(kind));
-    labels.add(kind == 2);
+    labels.add(kind == 2 ? Label.LOOP : Label.BLOCK);
     if (kind == 3) {
       writeSwitch(random.nextInt(1, 10), depth);
     }
@@ -98,12 +159,13 @@ final class RandomFunction {
 
   private void writeSwitch(int caseCount, int depth) {
     code.writeHex("0240".repeat(caseCount));
-    labels.addAll(Collections.nCopies(caseCount, false));
+    labels.addAll(Collections.nCopies(caseCount, Label.BLOCK));
     writeExpression(I32, 2);
     int entryCount = random.nextInt(20);
     code.writeHex(random.nextInt(4) == 0 ? "0e" : "410f71" + "0e").writeNumber(entryCount);
     for (int entry = 0; entry <= entryCount; entry++) {
-      code.writeNumber(random.nextInt(isRare(30) ? labels.size() : caseCount));
+      int label = random.nextInt(isRare(30) ? labels.size() : caseCount);
+      code.writeNumber(getLabel(label).operandTypes().isEmpty() ? label : 0);
     }
     for (int index = 0; index < caseCount; index++) {
       labels.removeLast();
@@ -114,28 +176,62 @@ final class RandomFunction {
 
   /** A branch to a loop is usually taken only for the function's first few iterations. */
   private void writeBranch(int label) {
-    if (labels.get(labels.size() - 1 - label) && !isRare(50)) {
+    Label target = getLabel(label);
+    target.operandTypes().forEach(operand -> writeExpression(operand, 1));
+    if (target.isLoop() && !isRare(50)) {
       int counter = type.parameters().size() + POINTER_COUNT;
       code.writeHex("20").writeNumber(counter).writeHex("41016a22").writeNumber(counter);
       code.writeConstant(I32, random.nextInt(8)).writeHex("48");
-    } else if (isRare(8) && !labels.get(labels.size() - 1 - label)) {
+    } else if (isRare(8) && !target.isLoop()) {
       code.writeHex("0c").writeNumber(label);
       return;
     } else {
       writeExpression(I32, 2);
     }
-    code.writeHex("0d").writeNumber(label);
+    code.writeHex("0d").writeNumber(label).writeHex("1a".repeat(target.operandTypes().size()));
+  }
+
+  private Label getLabel(int label) {
+    return labels.get(labels.size() - 1 - label);
+  }
+
+  /** Its statements run while operands of the enclosing expression are on the stack. */
+  private void writeValueBlock(ValueType result) {
+    boolean isIf = random.nextBoolean();
+    if (isIf) {
+      writeExpression(I32, 1);
+    }
+    code.writeHex(isIf ? "04" : "02").write(RandomModule.encodeType(result));
+    labels.add(new Label(false, List.of(result)));
+    for (String end : isIf ? List.of("05", "0b") : List.of("0b")) {
+      writeStatements(random.nextInt(3), 1);
+      writeExpression(result, 1);
+      code.writeHex(end);
+    }
+    labels.removeLast();
+  }
+
+  /** Stores to the address from which it loads. */
+  private void writeUpdate() {
+    ValueType valueType = random.nextBoolean() ? I32 : I64;
+    int pointer = pickPointer();
+    long offset = pickOffset();
+    code.writeHex("20").writeNumber(pointer).writeHex("20").writeNumber(pointer);
+    code.writeHex(valueType == I32 ? "2800" : "2900").writeNumber(offset);
+    writeExpression(valueType, random.nextInt(2));
+    code.writeBytes(OPERATORS_BY_NAME.get(valueType + pick(List.of(".add", ".xor"))).code());
+    code.writeHex(valueType == I32 ? "3600" : "3700").writeNumber(offset);
   }
 
   private void writeStatement() {
     ValueType valueType = pick(TYPES);
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(17)) {
       case 0, 1, 2, 3 -> {
         writeExpression(valueType, 3);
         code.writeHex("21").writeNumber(pickLocal(valueType));
       }
       case 4, 5, 6 -> {
-        Operator store = pick(ACCESSES.stream().filter(Operator::isStore).toList());
+        Operator store = pick(STORES);
         writeAddress();
         writeExpression(store.operandTypes().getLast(), 2);
         writeAccess(store);
@@ -152,11 +248,14 @@ final class RandomFunction {
       }
       case 12, 13 -> writeCall();
       case 14 -> writeBulkInstruction();
+      case 15 -> writeUpdate();
       default -> {
         if (isRare(5)) {
           writeExpression(I32, 2);
           code.writeHex("0440");
+          labels.add(Label.BLOCK);
           type.results().forEach(result -> writeExpression(result, 1));
+          labels.removeLast();
           code.writeHex(isRare(10) ? "000b" : "0f0b");
         } else {
           writeExpression(valueType, 2);
@@ -172,7 +271,7 @@ final class RandomFunction {
     boolean isImport = functionIndex + 1 == endIndex || isRare(4);
     int callee =
         isImport
-            ? random.nextInt(IMPORTS.size())
+            ? random.nextInt(isRare(4) ? IMPORTS.size() : RandomModule.COMMON_IMPORTS.size())
             : random.nextInt(isRare(40) ? IMPORTS.size() : functionIndex + 1, endIndex);
     for (ValueType parameter : types.get(callee).parameters()) {
       writeExpression(parameter, 1);
@@ -247,36 +346,57 @@ final class RandomFunction {
 
   private void writeAccess(Operator access) {
     code.write(access.code()[0]);
-    code.writeHex("00")
-        .writeNumber(isRare(300) ? 1L << random.nextInt(32) : random.nextInt(isRare(4) ? 700 : 40));
+    code.writeHex("00").writeNumber(pickOffset());
+  }
+
+  private long pickOffset() {
+    return isRare(300)
+        ? random.nextLong(2L << random.nextInt(32))
+        : random.nextInt(isRare(4) ? 700 : 40);
   }
 
   private void writeExpression(ValueType result, int depth) {
-    switch (random.nextInt(depth == 0 ? 5 : 14)) {
-      case 0 -> code.writeConstant(result, EdgeValues.pick(result, random));
+    switch (random.nextInt(depth == 0 ? 5 : 16)) {
+      case 0 -> code.writeConstant(result, pickConstant(result));
       case 1 -> code.writeHex("23").writeNumber(TYPES.indexOf(result));
       case 2, 3, 4 -> code.writeHex("20").writeNumber(pickLocal(result));
       case 5, 6, 7 -> {
         writeAddress();
-        writeAccess(
-            pick(
-                ACCESSES.stream()
-                    .filter(it -> !it.isStore() && it.resultType() == result)
-                    .toList()));
+        writeAccess(pick(LOADS_BY_TYPE.get(result)));
       }
       case 8 -> {
         writeExpression(result, depth - 1);
         code.writeHex("22").writeNumber(pickLocal(result));
       }
-      default -> {
-        Operator operator = pickOperator(result);
-        operator.operandTypes().forEach(operand -> writeExpression(operand, depth - 1));
-        if ((operator.name().contains("div_") || operator.name().contains("rem_")) && !isRare(10)) {
-          code.writeConstant(result, 1).writeHex(result == I32 ? "72" : "84");
+      case 9 -> {
+        if (isRare(3) && remainingValueBlockCount-- > 0) {
+          writeValueBlock(result);
+        } else if (PAIRS_BY_RESULT_TYPE.containsKey(result)) {
+          List<Operator> pair = pick(PAIRS_BY_RESULT_TYPE.get(result));
+          writeOperator(pair.getFirst(), 0, depth - 1);
+          writeOperator(pair.getLast(), 1, depth / 2);
+        } else {
+          writeExpression(result, depth);
         }
-        code.writeBytes(operator.code());
       }
+      default -> writeOperator(pickOperator(result), 0, depth - 1);
     }
+  }
+
+  /** The operands before {@code firstOperand} are already on the stack. */
+  private void writeOperator(Operator operator, int firstOperand, int depth) {
+    operator.operandTypes().stream().skip(firstOperand).forEach(it -> writeExpression(it, depth));
+    if ((operator.name().contains("div_") || operator.name().contains("rem_")) && !isRare(10)) {
+      ValueType result = operator.resultType();
+      code.writeConstant(result, 1).writeHex(result == I32 ? "72" : "84");
+    }
+    code.writeBytes(operator.code());
+  }
+
+  /** Values of any magnitude select among the encodings of an immediate. */
+  private long pickConstant(ValueType valueType) {
+    long bits = random.nextLong() >> random.nextInt(Long.SIZE);
+    return isRare(3) ? (valueType == I32 ? (int) bits : bits) : EdgeValues.pick(valueType, random);
   }
 
   /** Avoids most of the conversions that trap, so that most callbacks reach their end. */
@@ -289,15 +409,8 @@ final class RandomFunction {
     return type.parameters().size() + random.nextInt(random.nextInt(POINTER_COUNT) + 1);
   }
 
-  /** Returns a local that is neither a pointer nor the counter. */
   private int pickLocal(ValueType valueType) {
-    int firstReserved = type.parameters().size();
-    int[] candidates =
-        IntStream.range(0, locals.size())
-            .filter(index -> index < firstReserved || index > firstReserved + POINTER_COUNT)
-            .filter(index -> locals.get(index) == valueType)
-            .toArray();
-    return candidates[random.nextInt(candidates.length)];
+    return pick(localsByType.get(valueType));
   }
 
   private boolean isRare(int inverseProbability) {

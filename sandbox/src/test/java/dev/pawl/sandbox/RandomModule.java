@@ -21,9 +21,14 @@ import java.util.stream.Stream;
  * <p>Each {@code on_timer(id)} is another case: the id selects the arguments from edge values.
  */
 public final class RandomModule {
-  static final List<ImportedFunction> IMPORTS =
+  /** Calls of these seldom trap. */
+  static final List<ImportedFunction> COMMON_IMPORTS =
       List.of(
           HostFunction.EMIT,
+          HostFunction.STATE_RESIZE,
+          HostFunction.STATE_SIZE,
+          HostFunction.STATE_READ,
+          HostFunction.STATE_WRITE,
           HostFunction.SEND,
           HostFunction.LOG,
           HostFunction.RANDOM_U64,
@@ -32,10 +37,18 @@ public final class RandomModule {
           WasiFunction.CLOCK_TIME_GET,
           WasiFunction.RANDOM_GET);
 
+  /** Every function that a guest can import, the common ones first. */
+  static final List<ImportedFunction> IMPORTS =
+      Stream.of(COMMON_IMPORTS, List.of(HostFunction.values()), List.of(WasiFunction.values()))
+          .<ImportedFunction>flatMap(List::stream)
+          .distinct()
+          .toList();
+
   /** Most accesses are below this address, which leaves some blocks of memory untouched. */
   static final int DATA_BYTES = 1 << 14;
 
   static final int FUNCTION_COUNT = 6;
+  private static final int STATE_BYTES = 1100;
   private static final int EDGE_VALUES_ADDRESS = 1 << 15;
   private static final int EDGE_VALUES_PER_TYPE = 64;
 
@@ -49,7 +62,7 @@ public final class RandomModule {
       types.add(
           index > 0 && random.nextInt(3) == 0
               ? types.getLast()
-              : new FunctionType(pickTypes(random.nextInt(9)), pickTypes(pickResultCount())));
+              : new FunctionType(pickTypes(pickParameterCount()), pickTypes(pickResultCount())));
     }
     types.add(FunctionType.EMPTY);
     types.add(new FunctionType(List.of(I32), List.of()));
@@ -94,7 +107,7 @@ public final class RandomModule {
         .writeSection(2, imports)
         .writeSection(3, functions)
         .writeSection(4, new WasmWriter().writeHex("017000").writeNumber(types.size()))
-        .writeSection(5, new WasmWriter().writeHex("01010103"))
+        .writeSection(5, createMemory())
         .writeSection(6, globals)
         .writeSection(7, exports)
         .writeSection(9, elements)
@@ -114,8 +127,18 @@ public final class RandomModule {
     code.writeHex("2301").writeConstant(I64, 0x9E3779B97F4A7C15L).writeHex("7e" + "7c" + "2401");
   }
 
+  /** A large memory makes large offsets valid. */
+  private WasmWriter createMemory() {
+    int pageCount = random.nextInt(8) == 0 ? random.nextInt(2, 250) : 1;
+    return new WasmWriter().writeHex("0101").writeNumber(pageCount).writeNumber(pageCount + 2);
+  }
+
+  private int pickParameterCount() {
+    return random.nextInt(random.nextInt(20) == 0 ? 30 : 9);
+  }
+
   private int pickResultCount() {
-    return random.nextBoolean() ? 1 : random.nextInt(4);
+    return random.nextBoolean() ? 1 : random.nextInt(random.nextInt(20) == 0 ? 20 : 4);
   }
 
   private List<ValueType> pickTypes(int count) {
@@ -130,6 +153,7 @@ public final class RandomModule {
 
   private WasmWriter createTimerBody() {
     WasmWriter body = new WasmWriter().writeHex("00" + "2000" + "2400");
+    body.writeConstant(I32, STATE_BYTES).writeHex("1001"); // state_resize
     for (int index = IMPORTS.size(); index < IMPORTS.size() + 2; index++) {
       for (ValueType type : types.get(index).parameters()) {
         // (T.load offset=edge_values (((id * odd) >>> 26) << 3))
@@ -144,9 +168,12 @@ public final class RandomModule {
     for (ValueType type : TYPES) {
       writeAccumulation(type, body.writeHex("23").writeNumber(TYPES.indexOf(type)));
     }
+    // (state_read address 0 (state_size))
+    body.writeConstant(I32, DATA_BYTES + 1024).writeHex("4100" + "1002" + "1003");
     // Only odd ids emit the memory, since that hides which blocks the callback had touched.
     body.writeHex("4100" + "2301" + "370000" + "4100");
-    body.writeConstant(I32, DATA_BYTES + 1024).writeHex("4108" + "2000410171" + "1b" + "1000");
+    body.writeConstant(I32, DATA_BYTES + 1024 + STATE_BYTES)
+        .writeHex("4108" + "2000410171" + "1b" + "1000");
     return body.writeHex("0b");
   }
 

@@ -20,6 +20,7 @@ class TierFuzzTest {
   private static final long FIRST_SEED = Long.getLong("pawl.differential.seed", 0);
   private static final int CASES_PER_SEED = 40;
   private static final long MAX_FUEL = 100_000;
+  private static final byte[] CONFIG = {1, 2, 3, 4, 5, 6, 7};
 
   @ParameterizedTest
   @EnumSource
@@ -30,7 +31,7 @@ class TierFuzzTest {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       ExecutionLevel level = seed % 3 == 0 ? ExecutionLevel.INITIALIZER : ExecutionLevel.CURRENT;
       GuestModule module =
-          new WasmRuntime().load(new RandomModule(seed).createBinary(), level, new byte[0]);
+          new WasmRuntime().load(new RandomModule(seed).createBinary(), level, CONFIG);
       SplittableRandom random = new SplittableRandom(seed);
       for (int id = 0; id < CASES_PER_SEED; id++) {
         long fuelLimit = MAX_FUEL;

@@ -73,7 +73,7 @@ public final class NativeCode extends Allocation {
   }
 
   /** Takes only the bytes and their offsets from the compiler, which is not trusted. */
-  private void install(MachineCode linked) {
+  void install(MachineCode linked) {
     Objects.checkFromToIndex(0, linked.bytes().length, getSizeBytes());
     CodeVerifier.verify(
         new MachineCode(

@@ -14,8 +14,10 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.sandbox.api.GuestHost;
 import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.Trap;
+import dev.pawl.sandbox.code.HostFunction;
 import dev.pawl.sandbox.code.Instruction;
 import dev.pawl.sandbox.code.Op;
+import dev.pawl.sandbox.code.WasiFunction;
 import dev.pawl.sandbox.compiler.ContextLayout;
 import dev.pawl.sandbox.interpreter.BulkMemory;
 import dev.pawl.sandbox.interpreter.CompiledModule;
@@ -25,7 +27,6 @@ import dev.pawl.sandbox.machine.Machine;
 import dev.pawl.sandbox.machine.MemoryImage;
 import dev.pawl.sandbox.wasi.WasiCalls;
 import dev.pawl.sandbox.x64.Register;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -44,6 +45,8 @@ public final class NativeRunner implements AutoCloseable {
   /** Prefetching more would evict its start from the cache. */
   private static final long MAX_PREFETCHED_BYTES = 192 << 10;
 
+  private static final int HOST_FUNCTION_COUNT = HostFunction.values().length;
+  private static final int WASI_FUNCTION_COUNT = WasiFunction.values().length;
   private static final int RESULT_REGISTER = FIRST_LOCAL + ContextLayout.EXIT_RESULT_INDEX;
 
   /** The operands of an exit are its arguments, in the order in which a host call takes them. */
@@ -53,7 +56,7 @@ public final class NativeRunner implements AutoCloseable {
   private static final long FURTHER_OPERANDS =
       Instruction.encode(0, FIRST_LOCAL + 3, FIRST_LOCAL + 4, FIRST_LOCAL + 5, 0);
 
-  private final GuestSpace space = new GuestSpace();
+  final GuestSpace space = new GuestSpace();
   private final NativeMemory memory = new NativeMemory(space);
   private final Machine machine;
   private final WasiCalls wasi;
@@ -66,6 +69,7 @@ public final class NativeRunner implements AutoCloseable {
   private @Nullable GuestHost host;
   private long limitWords;
   private boolean hasEntered;
+  private boolean isRunnable;
   private long lastCodeAddress;
   private long lastImageAddress;
 
@@ -129,6 +133,7 @@ public final class NativeRunner implements AutoCloseable {
     machine.horizon = 0;
     machine.reservedWords =
         limitWords - (long) globals.length * Long.BYTES / Machine.BYTES_PER_WORD;
+    isRunnable = true;
   }
 
   /** {@code index} is below the function's parameter count. */
@@ -145,7 +150,18 @@ public final class NativeRunner implements AutoCloseable {
     space.put(HostContext.MODULE_TAG, moduleId);
   }
 
+  /** Starts the prepared call, or resumes it if its last slice was suspended. */
   public Status runSlice(long sliceFuel) {
+    if (!isRunnable) {
+      throw new IllegalStateException("no call is prepared or suspended");
+    }
+    isRunnable = false; // Resuming an ended call would return to an address on a dead stack.
+    Status status = runToSliceEnd(sliceFuel);
+    isRunnable = status == Status.SUSPENDED;
+    return status;
+  }
+
+  private Status runToSliceEnd(long sliceFuel) {
     machine.startSlice(sliceFuel);
     try {
       while (true) {
@@ -236,22 +252,17 @@ public final class NativeRunner implements AutoCloseable {
     long word = EXIT_OPERANDS | (char) exitCode;
     operandWord[0] = FURTHER_OPERANDS;
     switch (Instruction.getOp(word)) {
-      case Op.CALL_HOST -> HostCalls.execute(machine, current, word, host);
-      case Op.CALL_WASI -> wasi.execute(word, host);
-      case Op.MEMORY_SIZE, Op.MEMORY_GROW -> BulkMemory.execute(machine, current, word);
-      case Op.MEMORY_INIT -> {
-        operandWord[0] = machine.getRegister(FIRST_LOCAL + 3);
-        machine.globals = new long[current.globals().length];
-        Arrays.setAll(machine.globals, slot -> space.get(ContextLayout.getGlobalOffset(slot)));
-        BulkMemory.execute(machine, current, word);
+      case Op.CALL_HOST -> {
+        checkExit(getD(word) < HOST_FUNCTION_COUNT);
+        HostCalls.execute(machine, current, word, host);
       }
-      case Op.RARE_NUMERIC ->
-          machine.setRegister(
-              RESULT_REGISTER,
-              RareNumerics.evaluate(
-                  getD(word),
-                  machine.getRegister(FIRST_LOCAL),
-                  machine.getRegister(FIRST_LOCAL + 1)));
+      case Op.CALL_WASI -> {
+        checkExit(getD(word) < WASI_FUNCTION_COUNT);
+        wasi.execute(word, host);
+      }
+      case Op.MEMORY_SIZE, Op.MEMORY_GROW -> BulkMemory.execute(machine, current, word);
+      case Op.MEMORY_INIT -> initializeMemory(current, word);
+      case Op.RARE_NUMERIC -> evaluateRareNumeric(getD(word));
       case Op.MEMORY_COPY -> {
         long length = getGuestOperand(RDX);
         long source = accessRange(getGuestOperand(RSI), length);
@@ -263,9 +274,39 @@ public final class NativeRunner implements AutoCloseable {
             accessRange(getGuestOperand(RDI), length), length, (byte) getGuestOperand(RSI));
       }
       case Stubs.MISSED_BLOCK -> accessRange(getGuestOperand(RAX), 1);
-      default -> throw new Trap("exit code " + exitCode + " is unknown");
+      default -> checkExit(false);
     }
     memory.endHostCall(machine.memory.getBytes());
+  }
+
+  /** The last globals are the lengths of the passive segments, which are 0 once dropped. */
+  private void initializeMemory(CompiledModule current, long word) {
+    byte[][] segments = current.dataSegments();
+    int index = (int) machine.getRegister(FIRST_LOCAL + 3);
+    checkExit(index >= 0 && index < segments.length);
+    operandWord[0] = index;
+    machine.globals = new long[current.globals().length];
+    int slot = machine.globals.length - segments.length + index;
+    machine.globals[slot] = space.get(ContextLayout.getGlobalOffset(slot));
+    checkExit(machine.globals[slot] <= segments[index].length);
+    BulkMemory.execute(machine, current, word);
+  }
+
+  private void evaluateRareNumeric(int opcode) {
+    long first = machine.getRegister(FIRST_LOCAL);
+    long second = machine.getRegister(FIRST_LOCAL + 1);
+    try {
+      machine.setRegister(RESULT_REGISTER, RareNumerics.evaluate(opcode, first, second));
+    } catch (IllegalArgumentException _) {
+      checkExit(false);
+    }
+  }
+
+  /** Falls back from an exit that correct code never takes. */
+  private static void checkExit(boolean isValid) {
+    if (!isValid) {
+      throw new Trap("the exit's code or operands are invalid");
+    }
   }
 
   /**
