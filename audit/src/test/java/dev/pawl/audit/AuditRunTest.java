@@ -16,9 +16,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class AuditRunTest {
   /** The run lasts until each of these has happened. */
   private static final List<String> EXPECTED_COUNTERS =

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class AdministrationCommandsTest extends ClientCommandsTestBase {
   @Test
   void concurrentCommandsForDifferentQuotasAllTakeEffect() throws IOException {

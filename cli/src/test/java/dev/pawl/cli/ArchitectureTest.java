@@ -16,12 +16,14 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependency rules of all modules. It lives here because this module sees every other. */
+@Tag("slow")
 class ArchitectureTest {
   private static final int MAX_CLASSES_PER_PACKAGE = 30;
   private static final String FEATURE = "dev.pawl.engine.feature.Feature";

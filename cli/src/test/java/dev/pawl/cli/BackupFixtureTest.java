@@ -9,10 +9,12 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores what {@link BackupFixtureGenerator} wrote. The fixtures are never regenerated. */
+@Tag("slow")
 class BackupFixtureTest extends ClientCommandsTestBase {
   /** Follows a manifest's magic and checksum. */
   private static final int VERSION_OFFSET = 8 + 64;

@@ -20,12 +20,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Restores of backups that erasures and revocations have followed. */
 @Timeout(180)
+@Tag("slow")
 class BackupLedgerTest {
   private static final String MODULE = "acme/gps/tracker";
 

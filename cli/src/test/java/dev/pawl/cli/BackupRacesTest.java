@@ -51,6 +51,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -60,6 +61,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups and restores that are interrupted, or beside which something else happens. */
 @Timeout(120)
+@Tag("slow")
 class BackupRacesTest {
   private static final String COUNTER =
       "export function onMessage(m, c) { c.state.count = (c.state.count ?? 0) + 1; c.emit('alert'); }";

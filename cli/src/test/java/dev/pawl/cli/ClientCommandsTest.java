@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The client commands, end to end. */
+@Tag("slow")
 class ClientCommandsTest extends ClientCommandsTestBase {
   @Test
   void sentMessagesReachStateOutputsAndLogs() throws IOException {

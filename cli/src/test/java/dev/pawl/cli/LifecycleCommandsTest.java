@@ -11,9 +11,11 @@ import dev.pawl.protocol.wire.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Timers, upgrades, resets and the isolation of tenants, end to end. */
+@Tag("slow")
 class LifecycleCommandsTest extends ClientCommandsTestBase {
   @Test
   void timerOfAnEvictedInstanceFiresOnceAcrossAnOutage() throws Exception {

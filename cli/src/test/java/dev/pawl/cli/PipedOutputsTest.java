@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code pawl outputs} as a process whose standard output is a pipe. */
+@Tag("slow")
 class PipedOutputsTest extends ClientCommandsTestBase {
   @Test
   void outputsThatStayInThePipeAreNotCommitted() throws IOException, InterruptedException {

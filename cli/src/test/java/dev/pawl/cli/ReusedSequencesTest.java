@@ -13,11 +13,13 @@ import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarted counters, skipped sequences and misspelled fields, on real nodes. */
+@Tag("slow")
 class ReusedSequencesTest extends ClientCommandsTestBase {
   private static final String TWO_BOOTS = "id,boot,n\nk,1,0\nk,1,1\nk,2,0\nk,0,0\n";
   private static final String[] EPOCH_OPTIONS = {

@@ -11,8 +11,10 @@ import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.Routing;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class RolloutCommandsTest extends ClientCommandsTestBase {
   @Test
   void largerShareIncludesTheSmallerAndStatsCompareBothVersions() throws IOException {

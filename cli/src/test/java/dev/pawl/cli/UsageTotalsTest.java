@@ -19,11 +19,13 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** {@code -DtenantCount=3000} runs it at full size. */
 @Timeout(900)
+@Tag("slow")
 class UsageTotalsTest {
   private static final int TENANT_COUNT = Integer.getInteger("tenantCount", 30);
   private static final String MODULE =

@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No message of a named source overtakes an earlier one, which would then pass as a duplicate. */
+@Tag("slow")
 class NamedSourceTest extends FakeClusterTestBase {
   private static final SendCallback IGNORE_RESULT = (tag, status, failure) -> {};
 

@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class OutputConsumerTest extends FakeClusterTestBase {
   private static final ConsumerOptions TO_END = ConsumerOptions.of(1).withStopAtEnd(true);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);

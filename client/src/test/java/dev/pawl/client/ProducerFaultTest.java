@@ -16,10 +16,12 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random workloads under seeded faults, checked against what the fake cluster applied. */
+@Tag("slow")
 class ProducerFaultTest extends FakeClusterTestBase {
   private static final int MESSAGE_COUNT = 20_000;
   private static final int STREAM_COUNT = 3;

@@ -18,8 +18,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ProducerTest extends FakeClusterTestBase {
   private static final ProducerOptions SHORT_TIMEOUT =
       ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(1));

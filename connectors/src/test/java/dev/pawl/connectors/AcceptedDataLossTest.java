@@ -10,9 +10,11 @@ import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Lets Pawl lose records that the connectors have committed in Kafka. */
+@Tag("slow")
 class AcceptedDataLossTest extends ConnectorTestBase {
   @Test
   void sourcesSendTheLostRecordsAgainAndTheSinkReportsItsCursor() throws Exception {

@@ -32,6 +32,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Cuts broker 2 off from Kafka's controller. Broker 1 replaces it as the leader of every topic, but
  * a client that takes its metadata from broker 2 still reads the old log there.
  */
+@Tag("slow")
 class DeposedLeaderTest {
   private static final List<String> TOPICS = List.of("inputs", "outputs", "values");
   private static final Pattern VOTER = Pattern.compile("voters=1@(\\S+)");

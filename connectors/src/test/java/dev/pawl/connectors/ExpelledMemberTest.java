@@ -11,11 +11,13 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
 /** A source cannot tell whether another member has taken its partition, except by a commit. */
 @TestMethodOrder(MethodOrderer.MethodName.class) // The first test places the group's coordinator.
+@Tag("slow")
 class ExpelledMemberTest extends ConnectorTestBase {
   @Test
   void memberDeliversNothingBeyondItsCommittedBound() throws Exception {

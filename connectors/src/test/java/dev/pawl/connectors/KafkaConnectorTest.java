@@ -27,9 +27,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs connector processes between a real Kafka broker and a real Pawl cluster. */
+@Tag("slow")
 class KafkaConnectorTest extends ConnectorTestBase {
   private static final int PARTITION_COUNT = 4;
   private static final int ROUNDS_PER_STEP = 10;

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.connectors.kafka.Route;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An accepted loss removes a stream from the catalog after a source has delivered to it. */
+@Tag("slow")
 class LostStreamTest extends ConnectorTestBase {
   @Test
   void recordsOfALostStreamAreAppliedAgainOrReported() throws Exception {

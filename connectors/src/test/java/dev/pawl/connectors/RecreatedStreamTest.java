@@ -14,11 +14,13 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads records again after their stream's name has passed to another stream. */
+@Tag("slow")
 class RecreatedStreamTest extends ConnectorTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"TERM", "KILL"})

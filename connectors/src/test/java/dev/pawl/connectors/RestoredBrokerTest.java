@@ -17,12 +17,14 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A broker that is restored from a snapshot gives lost offsets to new records in the same leader
  * epoch, as a single broker of Kafka 3 does after a power loss.
  */
+@Tag("slow")
 class RestoredBrokerTest extends ConnectorTestBase {
   private static final String LOSS_MESSAGE = "without a new leader epoch";
 

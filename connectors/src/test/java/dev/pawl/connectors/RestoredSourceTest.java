@@ -14,11 +14,13 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a backup that is older than the sources' offsets, into other partitions. */
+@Tag("slow")
 class RestoredSourceTest extends ConnectorTestBase {
   @Test
   void sourcesApplyEveryRecordOnce() throws Exception {

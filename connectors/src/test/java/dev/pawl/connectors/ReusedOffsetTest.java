@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A single broker of Kafka 3 gives lost offsets to new records in the same leader epoch. */
+@Tag("slow")
 class ReusedOffsetTest extends ConnectorTestBase {
   private static final String LOSS_MESSAGE = "without a new leader epoch";
 

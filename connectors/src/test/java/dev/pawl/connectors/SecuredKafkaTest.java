@@ -29,9 +29,11 @@ import org.jose4j.jws.JsonWebSignature;
 import org.jose4j.jwt.JwtClaims;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the connectors with an OAuth login, and with exactly the ACLs that the manual lists. */
+@Tag("slow")
 class SecuredKafkaTest extends ConnectorTestBase {
   private static final String OAUTH_CLASS_PREFIX =
       "org.apache.kafka.common.security.oauthbearer.OAuthBearer";

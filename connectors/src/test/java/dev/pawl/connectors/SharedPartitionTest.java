@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks that no tenant stops the others in its Kafka partition. The buffer has 512 KiB. */
+@Tag("slow")
 class SharedPartitionTest extends ConnectorTestBase {
   @Test
   void refusedBurstAtTheCommittedOffsetBlocksNoOtherTenant() throws Exception {

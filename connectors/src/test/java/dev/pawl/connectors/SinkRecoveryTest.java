@@ -16,9 +16,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Restarts sinks whose topics disagree with their cursors. Each has the name of its tenant. */
+@Tag("slow")
 class SinkRecoveryTest extends ConnectorTestBase {
   @Test
   void outputsAreNotRepeatedAfterTheCursorTopicLosesItsEnd() throws Exception {

@@ -16,11 +16,13 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checks that a source omits no record, or reports the offsets that it cannot read. */
+@Tag("slow")
 class SourceContinuityTest extends ConnectorTestBase {
 
   /** What makes a broker answer a fetch for a partition that has no new record. */

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Kafka kept until the source could read it is applied once, or is a dead letter. The one exception
  * is that of the failure model: see {@code Model.expire}.
  */
+@Tag("slow")
 class SourcePositionsTest {
   enum Fault {
     CRASH,

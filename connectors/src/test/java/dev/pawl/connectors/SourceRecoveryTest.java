@@ -24,11 +24,13 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connectors continue, or say why they cannot, after their stream or input has changed. */
+@Tag("slow")
 class SourceRecoveryTest extends ConnectorTestBase {
   @Test
   void runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne() throws Exception {

@@ -23,9 +23,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Elects out-of-sync replicas of a real Kafka partition, whose replicas are brokers 2 and 3. */
+@Tag("slow")
 class UncleanElectionTest extends ConnectorTestBase {
   private static final String TOPIC = "unclean";
   private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);

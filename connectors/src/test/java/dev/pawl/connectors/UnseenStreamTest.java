@@ -11,9 +11,11 @@ import dev.pawl.protocol.Principal;
 import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A stream has its name while no source of this release delivers to it. */
+@Tag("slow")
 class UnseenStreamTest extends ConnectorTestBase {
   @Test
   void restoredNamesakeWithoutAStartSkipsNothing() throws Exception {

@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks that a replay changes nothing, blocks nothing, and has bounded memory. */
+@Tag("slow")
 class ReplayTest {
   private PartitionFixture fixture = new PartitionFixture(64 << 20);
 

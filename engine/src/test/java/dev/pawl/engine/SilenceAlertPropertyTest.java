@@ -12,6 +12,7 @@ import dev.pawl.protocol.Sources;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A key whose sender keeps retrying gets no silence alert, whatever refuses or delays its messages,
  * in the stream that it sends to and in the later stages of a pipeline.
  */
+@Tag("slow")
 class SilenceAlertPropertyTest {
   private static final long STEP_MILLIS = 50;
   private static final long REPORT_INTERVAL_MILLIS = 500;

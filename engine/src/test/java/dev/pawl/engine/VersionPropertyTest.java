@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
  * the binary and configuration that its key runs, and a deploy must be refused exactly if it would
  * leave an instance behind. Half of the runs start with versions of release 0.2.0.
  */
+@Tag("slow")
 class VersionPropertyTest {
   private static final int SEED_COUNT = Integer.getInteger("pawl.versionSeedCount", 40);
   private static final int STEP_COUNT = 300;

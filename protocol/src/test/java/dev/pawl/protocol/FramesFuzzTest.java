@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>With {@code JAZZER_FUZZ=1} Jazzer explores from the seeds; otherwise it only replays them.
  */
+@Tag("slow")
 class FramesFuzzTest {
   /** Bytes on both sides of a body, which a reader must not reach. */
   private static final int PADDING_BYTES = 64;

@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What may and may not end a copy of history, and that every replica ends with every input. */
+@Tag("slow")
 class CompleteHistoryTest {
   /** Enough for intake, but history is deleted early. */
   private static final long LOW_FREE_BYTES = 180 << 20;

@@ -13,11 +13,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every replica gets the inputs that leaders of release 0.2.0 have omitted. */
+@Tag("slow")
 class OmittedInputsCopyTest {
   private enum LeaderState {
     FORMER_FOLLOWER,

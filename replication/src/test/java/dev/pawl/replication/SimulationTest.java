@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link Simulation}s. Choose other seeds with -Dpawl.firstSeed and -Dpawl.seedCount. */
+@Tag("slow")
 class SimulationTest {
   private static final int MAX_REPORTED_FAILURES = 10;
 

@@ -12,9 +12,11 @@ import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Flushes, trimmed logs and snapshots. */
+@Tag("slow")
 class SnapshotTest {
   @Test
   void nodeAddedAfterTheLogWasTrimmedGetsASnapshot() {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Handovers from a leader whose loop stalls. All durations are simulated time. */
+@Tag("slow")
 class StallTest {
   private final TestCluster cluster = TestCluster.startGroup(3, 3);
   private final TestNode leader = cluster.getNode(1);

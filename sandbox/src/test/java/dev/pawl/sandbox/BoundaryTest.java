@@ -9,11 +9,13 @@ import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.api.Trap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks the documented limits of a module at their value, and one past it. */
+@Tag("slow")
 class BoundaryTest {
   record LoadLimit(int value, IntFunction<String> createFields) {}
 

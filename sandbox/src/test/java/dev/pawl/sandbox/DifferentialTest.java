@@ -7,6 +7,7 @@ import dev.pawl.sandbox.SourceGenerator.Language;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /**
  * Compares random programs with V8. {@code -Dpawl.differential.scale=N} runs N times as many seeds.
  */
+@Tag("slow")
 class DifferentialTest {
   private static final int SCALE = Integer.getInteger("pawl.differential.scale", 1);
   private static final List<String> OPTIMIZATION_LEVELS = List.of("2", "s", "1", "0");

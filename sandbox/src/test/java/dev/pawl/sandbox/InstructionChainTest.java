@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  *
  * <p>{@code -Dpawl.differential.scale=N} repeats each sequence with N times as many operands.
  */
+@Tag("slow")
 class InstructionChainTest {
   private static final int CHAINS_PER_MODULE = 20_000;
   private static final int SCALE = Integer.getInteger("pawl.differential.scale", 1);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>With {@code JAZZER_FUZZ=1} Jazzer explores from the seeds; otherwise it only replays them.
  */
+@Tag("slow")
 class ModuleFuzzTest {
   private static final long FUEL_LIMIT = 20_000;
   private static final WasmRuntime RUNTIME = new WasmRuntime();

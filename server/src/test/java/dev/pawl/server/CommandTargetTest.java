@@ -41,6 +41,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs every administrative command while each of its requests in turn is delayed or fails. */
 @Timeout(120)
+@Tag("slow")
 class CommandTargetTest {
   /** Prepares a tenant, and returns the command for a client that goes through the proxy. */
   interface Command {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Binds the files of release 0.1.0 to their node. Both archives were written by that release. */
 @Timeout(300)
+@Tag("slow")
 class Format1MigrationTest {
   @TempDir Path directory;
   @TempDir Path otherDirectory;

@@ -25,6 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes one format version in the fixture. The node must name it, stop, and keep the data. */
 @Timeout(300)
+@Tag("slow")
 class FormatRefusalTest {
   private static final int NEWER_VERSION = 4;
   private static final byte[] NEWER_VALUE = {NEWER_VERSION};

@@ -33,12 +33,14 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the manual's steps for replacing every secret of a running cluster. */
 @Timeout(400)
+@Tag("slow")
 class RotationTest {
   private static final String MODULE =
       "(module (memory (export \"memory\") 1) (func (export \"on_message\")))";

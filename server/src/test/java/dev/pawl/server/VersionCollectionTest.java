@@ -16,10 +16,12 @@ import dev.pawl.server.local.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(300)
+@Tag("slow")
 class VersionCollectionTest {
   private static final int BINARY_BYTES = 100_000;
 

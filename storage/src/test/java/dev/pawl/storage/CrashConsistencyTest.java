@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * confirmed, or has shown after a recovery, must survive, and nothing may look damaged. Each fsync
  * of the WAL and the state store is needed to pass.
  */
+@Tag("slow")
 class CrashConsistencyTest {
   private static final int SEED_COUNT = 100;
   private static final int BOOT_COUNT = 30;

@@ -21,12 +21,14 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Light owners keep their history, and no reader gets a history with a gap. */
+@Tag("slow")
 class HistoryExtractsTest {
   private static final int HISTORY_BYTES = 4 << 20;
   private static final StorageConfig CONFIG =

@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kills a process whose loops append, flush and release while segments are recycled. */
+@Tag("slow")
 class KilledProcessTest {
   private static final int LOOP_COUNT = 4;
   private static final int PAYLOAD_BYTES = 3000;

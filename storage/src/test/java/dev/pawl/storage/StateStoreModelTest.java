@@ -21,11 +21,13 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the store with a sorted map per group, under random operations and faults. */
+@Tag("slow")
 class StateStoreModelTest {
   private static final int GROUP_COUNT = 3;
   private static final byte[] KEY_BYTES = {0, 1, 'a', (byte) 0xfe};

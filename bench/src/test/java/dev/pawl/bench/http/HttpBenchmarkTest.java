@@ -7,9 +7,11 @@ import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class HttpBenchmarkTest {
   @ParameterizedTest
   @CsvSource({

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the rules in the sandbox and in their oracles. */
+@Tag("slow")
 class RulesTest {
   private static final TenantsWorkload WORKLOAD =
       new TenantsWorkload(7, 6_000, 1, TenantsOptions.DEFAULT);

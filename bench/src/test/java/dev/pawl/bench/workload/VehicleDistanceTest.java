@@ -21,11 +21,13 @@ import java.util.SplittableRandom;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The example {@code vehicle_distance}. */
+@Tag("slow")
 class VehicleDistanceTest {
   private static final int WINDOW_SIZE = 1_024;
   private static final long START_MILLIS = 1_709_250_000_000L;

@@ -21,12 +21,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of docs/operations.md, on real node processes. */
 @Timeout(300)
+@Tag("slow")
 class ClusterCommandsTest {
   private static final String SMALL_NODES = " --set core-count=1 --set memory-mib=512";
 

@@ -9,10 +9,12 @@ import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class EntryFormatTest {
   private static final long TIME_MILLIS = 1_000;
   private static final Slice KEY = Slice.of(new byte[] {1, 2, 3});

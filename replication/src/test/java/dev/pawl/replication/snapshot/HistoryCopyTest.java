@@ -10,12 +10,14 @@ import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a history in which the deferred follower lacks inputs, as release 0.2.0 wrote it. */
+@Tag("slow")
 public class HistoryCopyTest {
   @Test
   void historyExpiresOnARestartedNodeWhoseClockIsSlightlyAhead() {

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks the catalog's choice of versions against the engine's plan, so it needs both modules. */
+@Tag("slow")
 class VersionRetentionTest {
   @Test
   void droppingVersionsChangesNoInstancesPath() {

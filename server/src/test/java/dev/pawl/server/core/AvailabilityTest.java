@@ -21,11 +21,13 @@ import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which groups continue beside a dead node, and what the status says of the others. */
+@Tag("slow")
 class AvailabilityTest {
   private static final int PARTITION_COUNT = 12;
   private static final String EMPTY_MODULE =

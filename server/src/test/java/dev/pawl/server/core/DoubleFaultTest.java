@@ -11,12 +11,14 @@ import dev.pawl.replication.quorum.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that leave every partition a majority, after which it continues with no operator. */
+@Tag("slow")
 class DoubleFaultTest {
   private static final int PARTITION_COUNT = 24;
   private static final long RESUMPTION_MILLIS = 5_000;

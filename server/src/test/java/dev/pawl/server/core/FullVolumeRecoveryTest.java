@@ -7,9 +7,11 @@ import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.storage.StorageConfig;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A removal ends the refusals of a full volume. The simulated volume has a reserve of 64 MiB. */
+@Tag("slow")
 class FullVolumeRecoveryTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
   private static final int MIB = 1 << 20;

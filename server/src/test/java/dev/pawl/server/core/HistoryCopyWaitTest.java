@@ -10,11 +10,13 @@ import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What waits for a replica that copies 30 MB of history onto a slow disk. */
+@Tag("slow")
 class HistoryCopyWaitTest {
   private static final long DISK_LATENCY_NANOS = 100_000_000;
 

@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
 /** Uses the console of a real cluster in a real browser. */
+@Tag("slow")
 class ConsoleTest extends HttpTestBase {
   private static final String MARKUP = "<img src=x onerror=alert(1)></td><b>&amp;/é?#";
 

@@ -32,9 +32,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A tenant with the default quotas asks for more memory than the nodes have, and none exits. */
+@Tag("slow")
 class ExhaustionTest extends HttpTestBase {
   private static final String TENANT = "hostile";
   private static final Duration TIMEOUT = Duration.ofSeconds(150);

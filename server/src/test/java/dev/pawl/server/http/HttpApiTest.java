@@ -22,8 +22,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class HttpApiTest extends HttpTestBase {
   @Test
   void aRepeatedDeployOrRollbackSaysThatNothingChanged() throws Exception {

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Requests that are refused, whole or in part. */
+@Tag("slow")
 class HttpRefusalTest extends HttpTestBase {
   private static final String INSTANCES = "/modules/echo/instances/";
 

@@ -21,9 +21,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Sends to many streams and with many tokens through the one client of a node. */
+@Tag("slow")
 class ManyStreamsTest extends HttpTestBase {
   @Test
   void oneRequestReachesManyStreamsInOrder() throws Exception {

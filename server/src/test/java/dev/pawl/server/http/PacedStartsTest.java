@@ -13,11 +13,13 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The event-stream endpoint takes a turn from {@link StartPacer} before each start. */
 @Timeout(180)
+@Tag("slow")
 class PacedStartsTest {
   private static final int PARTITION_COUNT = 600;
   private static final int START_COUNT = 100;

@@ -15,11 +15,13 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** Reaches a node through nginx with its default settings, and the console over TLS. */
+@Tag("slow")
 class ProxyTest extends HttpTestBase {
   private static final int PROXIED_NODE_ID = 3;
 

@@ -19,11 +19,13 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refusal that most partitions do not see holds the timers of all, and no other tenant's. */
+@Tag("slow")
 class RefusalHoldTest extends HttpTestBase {
   private static final int KEY_COUNT = 40;
 

@@ -10,8 +10,10 @@ import dev.pawl.server.config.Pools;
 import dev.pawl.server.sizing.HeapPlan;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ResponseMemoryTest {
   private final Pool pool = createSmallPools().httpResponses();
   private final ResponseMemory memory = new ResponseMemory(pool);

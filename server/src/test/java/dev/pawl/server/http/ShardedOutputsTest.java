@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Workers that share the outputs of all tenants, and many streams on one node. */
+@Tag("slow")
 class ShardedOutputsTest extends HttpTestBase {
   @Test
   void twoShardsSplitAllOutputsAndCommitIndependently() throws Exception {

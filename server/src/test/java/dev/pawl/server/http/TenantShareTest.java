@@ -12,9 +12,11 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One client takes all that it can get of a node's limit, and another tenant is still served. */
+@Tag("slow")
 class TenantShareTest extends HttpTestBase {
   private static final int CONTINUE = 100;
   private static final int TOO_MANY_REQUESTS = 429;

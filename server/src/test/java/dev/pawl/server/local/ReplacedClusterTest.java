@@ -16,10 +16,12 @@ import dev.pawl.sandbox.WatCompiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(180)
+@Tag("slow")
 class ReplacedClusterTest {
   private static final LocalClusterSpec SPEC =
       LocalClusterSpec.ofNodes(1).withSmallFootprint().withPartitionCount(1);

@@ -16,8 +16,10 @@ import dev.pawl.storage.wal.segments.WalRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.junit.jupiter.api.Tag;
 
 /** Replays its inputs in a normal run, and searches for new ones when JAZZER_FUZZ=1. */
+@Tag("slow")
 class SegmentScannerFuzzTest {
   private static final int MAX_RECORD_COUNT = 8;
 

@@ -6,9 +6,11 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Tag("slow")
 class RolloutRunTest {
   @Test
   @Timeout(600)

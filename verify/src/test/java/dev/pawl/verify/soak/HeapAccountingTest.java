@@ -11,12 +11,14 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Drives one dimension at a time, so that no account that charges too much hides another. */
 @Timeout(300)
+@Tag("slow")
 class HeapAccountingTest {
   private static final int TENANT_COUNT = 8;
 

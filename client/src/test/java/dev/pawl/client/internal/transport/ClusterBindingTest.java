@@ -15,8 +15,10 @@ import dev.pawl.protocol.values.Incarnation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ClusterBindingTest extends FakeClusterTestBase {
   @Test
   void clientNeitherSendsToNorReadsFromAClusterThatReplacedItsOwn() {
