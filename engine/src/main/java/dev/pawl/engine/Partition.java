@@ -179,7 +179,7 @@ final class Partition implements StateMachine {
   void evict() {
     if (!isWaitingToApply && loop.budget().isExceeded() && !isSweepDeferred()) {
       lastSweepNanos = loop.scheduler().getNowNanos();
-      state.getInstances().evict();
+      state.evict();
     }
   }
 

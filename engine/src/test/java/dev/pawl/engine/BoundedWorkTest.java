@@ -67,8 +67,8 @@ class BoundedWorkTest {
       fixture.pauseMillis(100);
     } while (++sentCount < 100 && fixture.getOutcome(request).equals("APPLIED"));
     assertThat(sentCount)
-        .as("the count of 1 MB outputs, under a limit of twice 16 MiB")
-        .isBetween(30, 40);
+        .as("the count of 1 MB outputs, under a limit of twice 16 MiB and a loan of 16 MiB")
+        .isBetween(46, 56);
 
     fixture.flush();
     assertThat(fixture.getOutcome(fixture.await(request))).isEqualTo("APPLIED");

@@ -294,6 +294,8 @@ class MemoryBoundsTest {
     PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
     long initialBytes = memory.getInstanceBytes();
     fillStreamTables(fixture);
+    fixture.flush();
+    fixture.advanceMillis(1_000);
     assertThat(initialBytes - memory.getInstanceBytes()).isBetween(100 * 1_500L, 100 * 2_500L);
 
     fixture.partition.close();

@@ -197,10 +197,12 @@ class StoredQueuesTest {
   @Example
   void partitionsOfALoopShareOneBoundOnUnflushedDeletions() {
     int outputCount = 20_000;
-    for (int count = 0; count < outputCount; count += 100) {
-      fixture.advanceMillis(5);
-      assertThat(fixture.send(1, "k", "emit x;".repeat(100))).isEqualTo("APPLIED");
+    // Consecutive outputs of one stream would be deleted as one range.
+    for (int count = 0; count < 2 * outputCount; count++) {
+      fixture.pauseMillis(1);
+      assertThat(fixture.send(1 + count % 2, "k", "emit x")).isEqualTo("APPLIED");
     }
+    fixture.call(new CommitCursor(2, "default", getLastSequence(fixture)));
     fixture.flush();
     fixture.changeCatalog(catalog -> catalog.removeStream(1));
     fixture.submitCall(new GetUsage(ALL_STREAMS));

@@ -30,7 +30,7 @@ public final class EffectCursor {
 
   private final Slice payload = new Slice();
   private WireReader reader = new WireReader(Bytes.EMPTY);
-  private String moduleName = "";
+  private final Slice moduleName = new Slice();
   private Type type = Type.OUTPUT;
   private String reason = "";
   private final Slice key = new Slice();
@@ -56,6 +56,7 @@ public final class EffectCursor {
 
   /** Drops the references to the last effect. */
   public void releaseEffect() {
+    moduleName.clear();
     payload.clear();
     key.clear();
   }
@@ -63,7 +64,11 @@ public final class EffectCursor {
   /** Continues in {@code effects}, which has read both deltas. */
   public EffectCursor open(WireReader effects) {
     reader = effects;
-    moduleName = effects.hasRemaining() ? effects.readString() : "";
+    if (effects.hasRemaining()) {
+      moduleName.readFrom(effects);
+    } else {
+      moduleName.clear();
+    }
     return this;
   }
 
@@ -83,7 +88,7 @@ public final class EffectCursor {
     return true;
   }
 
-  public String getModuleName() {
+  public Slice getModuleName() {
     return moduleName;
   }
 

@@ -38,14 +38,15 @@ public record LoopServices(
         new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes) - 1, memoryBudgetBytes);
     EngineMetrics metrics = new EngineMetrics();
     StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
+    MemoryBudget instanceBudget = new MemoryBudget(memoryBudgetBytes);
     return new LoopServices(
         clock,
         random,
         new ExecutionPool(runtime, scheduler, directory, config.memory().getOutputPermits()),
         scheduler,
         directory,
-        new MemoryBudget(memoryBudgetBytes),
-        new QueueBudget(config.queueBudgetBytes()),
+        instanceBudget,
+        new QueueBudget(config.queueBudgetBytes(), instanceBudget),
         new ForwardBudget(memoryBudgetBytes, config.memory().getOutboxBytes() / config.loopCount()),
         config.memory(),
         metrics,

@@ -242,14 +242,13 @@ final class InstanceRecordApplier {
 
   private void applyEffect(LogRecord record, long generation) {
     StreamState stream = editStream(record);
-    String module = effect.getModuleName();
+    Slice module = effect.getModuleName();
     long timeMillis = record.getCallbackTimeMillis();
     switch (effect.getType()) {
-      case OUTPUT -> {
-        byte[] body =
-            RetainedBodies.encodeOutput(module, key, generation, timeMillis, effect.getPayload());
-        state.getRetained().appendOutput(stream, body);
-      }
+      case OUTPUT ->
+          state
+              .getRetained()
+              .appendOutput(stream, module, key, generation, timeMillis, effect.getPayload());
       case SEND ->
           state
               .getOutboxes()
@@ -263,7 +262,7 @@ final class InstanceRecordApplier {
       case TRAP -> {
         DeadLetterBody body =
             new DeadLetterBody(
-                module,
+                module.decodeText(),
                 key.decodeText(),
                 record.getModuleVersion(),
                 record.getCallback(),

@@ -381,6 +381,12 @@ public final class PartitionState {
     return instances;
   }
 
+  /** Evicts instances, and starts a flush if the queues have borrowed their memory. */
+  public void evict() {
+    instances.evict();
+    queues.requestFlushIfExceeded();
+  }
+
   /** Returns whether outputs, dead letters and timers must be stored before more are added. */
   public boolean awaitsFlush() {
     return queues.awaitsFlush();

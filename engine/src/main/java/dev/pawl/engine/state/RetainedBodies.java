@@ -8,12 +8,13 @@ import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.api.Callback;
+import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bodies of outputs and dead letters. Numbers are varints, and text and bytes follow their
@@ -45,17 +46,19 @@ public final class RetainedBodies {
       byte[] input,
       String reason) {}
 
-  private static final int TYPICAL_FIELD_BYTES = 64;
-
   private RetainedBodies() {}
 
-  /** Takes the key and payload as they are in the log, since every replica runs this per output. */
-  static byte[] encodeOutput(
-      String module, Slice key, long generation, long timeMillis, Slice payload) {
-    WireWriter writer = new WireWriter(TYPICAL_FIELD_BYTES + key.getLength() + payload.getLength());
-    key.writeTo(writer.writeString(module));
-    payload.writeTo(writer.writeVarint(generation).writeVarint(timeMillis));
-    return writer.toByteArray();
+  /** Writes what precedes the bytes of an output's payload. */
+  static WireWriter writeOutputPrefix(
+      WireWriter writer,
+      Slice module,
+      Slice key,
+      long generation,
+      long timeMillis,
+      int payloadBytes) {
+    module.writeTo(writer);
+    key.writeTo(writer);
+    return writer.writeVarint(generation).writeVarint(timeMillis).writeVarint(payloadBytes);
   }
 
   static byte[] encodeDeadLetter(DeadLetterBody letter) {
@@ -66,13 +69,19 @@ public final class RetainedBodies {
   }
 
   public static String decodeKey(byte[] body) {
-    WireReader in = new WireReader(body);
+    return readKey(new WireReader(body));
+  }
+
+  static String readKey(WireReader in) {
     in.skip(in.readCount());
     return in.readString();
   }
 
   public static OutputBody decodeOutput(byte[] body) {
-    WireReader in = new WireReader(body);
+    return readOutput(new WireReader(body));
+  }
+
+  static OutputBody readOutput(WireReader in) {
     return new OutputBody(
         in.readString(),
         in.readString(),
@@ -85,20 +94,24 @@ public final class RetainedBodies {
   /** Returns an output's body with another original id, or with none if that is empty. */
   public static byte[] replaceOriginalId(byte[] body, String originalId) {
     OutputBody output = decodeOutput(body);
-    byte[] fields =
-        encodeOutput(
-            output.module(),
-            Slice.of(output.key().getBytes(UTF_8)),
-            output.generation(),
-            output.timeMillis(),
-            Slice.of(output.payload()));
-    return originalId.isEmpty()
-        ? fields
-        : new WireWriter().writeRaw(fields, 0, fields.length).writeString(originalId).toByteArray();
+    byte[] payload = output.payload();
+    WireWriter writer =
+        writeOutputPrefix(
+                new WireWriter(),
+                Slice.of(output.module().getBytes(UTF_8)),
+                Slice.of(output.key().getBytes(UTF_8)),
+                output.generation(),
+                output.timeMillis(),
+                payload.length)
+            .writeRaw(payload, 0, payload.length);
+    return (originalId.isEmpty() ? writer : writer.writeString(originalId)).toByteArray();
   }
 
   public static DeadLetterBody decodeDeadLetter(byte[] body) {
-    WireReader in = new WireReader(body);
+    return readDeadLetter(new WireReader(body));
+  }
+
+  static DeadLetterBody readDeadLetter(WireReader in) {
     return new DeadLetterBody(
         in.readString(),
         in.readString(),
@@ -114,26 +127,53 @@ public final class RetainedBodies {
   static <B> void read(
       StoreReader store,
       List<Retained> entries,
-      Function<byte[], B> decoder,
+      Function<WireReader, B> decoder,
       Consumer<List<B>> callback) {
-    List<byte @Nullable []> cached = new ArrayList<>();
-    entries.forEach(entry -> cached.add(entry.body));
-    if (!cached.contains(null)) {
-      callback.accept(cached.stream().map(body -> decoder.apply(requireNonNull(body))).toList());
-      return;
+    // Stored entries precede the recent ones.
+    if (entries.isEmpty() || entries.getFirst().body != null) {
+      callback.accept(decodeAll(entries, List.of(), decoder));
+    } else {
+      store.read(view -> decodeAll(entries, readStoredBodies(view, entries), decoder), callback);
     }
-    store.read(
-        view -> {
-          List<B> bodies = new ArrayList<>();
-          for (Retained entry : entries) {
-            byte[] body = cached.get(bodies.size());
-            if (body == null) {
-              body = requireNonNull(view.get(Table.RETAINED_BODIES.createKey(entry.sequence)));
-            }
-            bodies.add(decoder.apply(body));
-          }
-          return bodies;
-        },
-        callback);
+  }
+
+  private static <B> List<B> decodeAll(
+      List<Retained> entries, List<byte[]> storedBodies, Function<WireReader, B> decoder) {
+    List<B> bodies = new ArrayList<>(entries.size());
+    for (Retained entry : entries) {
+      Slice body = entry.body == null ? Slice.of(storedBodies.get(bodies.size())) : entry.body;
+      int offset = body.getOffset();
+      bodies.add(decoder.apply(new WireReader(body.getArray(), offset, offset + body.getLength())));
+    }
+    return bodies;
+  }
+
+  /** Reads the bodies of consecutive sequences with one scan. */
+  private static List<byte[]> readStoredBodies(StoreReader.View view, List<Retained> entries) {
+    List<byte[]> bodies = new ArrayList<>();
+    while (bodies.size() < entries.size() && entries.get(bodies.size()).body == null) {
+      long firstSequence = entries.get(bodies.size()).sequence;
+      int count = 1;
+      for (int index = bodies.size() + 1; index < entries.size(); index++, count++) {
+        if (entries.get(index).body != null
+            || entries.get(index).sequence != firstSequence + count) {
+          break;
+        }
+      }
+      byte[] firstKey = Table.RETAINED_BODIES.createKey(firstSequence);
+      if (count == 1) {
+        bodies.add(requireNonNull(view.get(firstKey)));
+        continue;
+      }
+      byte[] endKey = Table.RETAINED_BODIES.createKey(firstSequence + count);
+      List<KeyValue> rows = view.scan(new KeyRange(firstKey, endKey), Integer.MAX_VALUE);
+      if (rows.size() != count) {
+        throw new IllegalStateException(
+            "the store has %d of the %d bodies from sequence %d on"
+                .formatted(rows.size(), count, firstSequence));
+      }
+      rows.forEach(row -> bodies.add(row.value()));
+    }
+    return bodies;
   }
 }

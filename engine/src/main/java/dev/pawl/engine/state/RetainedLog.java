@@ -1,10 +1,9 @@
 package dev.pawl.engine.state;
 
-import static dev.pawl.engine.state.RetainedRows.DEAD_LETTER_INDEX;
-import static dev.pawl.engine.state.RetainedRows.OUTPUT_INDEX;
 import static dev.pawl.engine.state.RetainedRows.PARTITION_INDEX;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
 import dev.pawl.engine.state.RetainedBodies.OutputBody;
 import dev.pawl.engine.state.memory.Resource;
@@ -16,8 +15,10 @@ import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,8 +27,9 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's outputs and dead letters, which share one rising sequence. Each is in two {@link
- * StoredQueue}s: the partition's, and one of its stream's.
+ * A partition's outputs and dead letters, which share one rising sequence. Each is among the {@link
+ * RecentEntries} until a flush stores it. From then on it is in two {@link StoredQueue}s: the
+ * partition's, and one of its stream's.
  *
  * <p>A record that trims or drops a stream releases its entries at once, and no read returns them
  * afterwards. Each replica then deletes them and lowers the stream's usage: at once if they are in
@@ -37,7 +39,11 @@ public final class RetainedLog implements RowKind {
   /** The entries that follow a sequence, up to and including {@code throughSequence}. */
   public record Page(List<Retained> entries, long throughSequence) {
     public long getSizeBytes() {
-      return entries.stream().mapToLong(Retained::getChargedBytes).sum();
+      long sizeBytes = 0;
+      for (Retained entry : entries) {
+        sizeBytes += entry.getChargedBytes();
+      }
+      return sizeBytes;
     }
 
     /** Returns the part that follows a sequence, up to the entry that reaches {@code maxBytes}. */
@@ -66,7 +72,14 @@ public final class RetainedLog implements RowKind {
       new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<StoredQueue<Retained>> deadLettersByStreamId =
       new Int2ObjectHashMap<>();
+  private final RecentEntries recentEntries;
+  private final WireWriter prefixWriter = new WireWriter();
+  private final Slice prefix = new Slice();
   private StoredQueue<Retained> allEntries;
+
+  /** The last sequence when the last flush began. */
+  private long collectedSequence;
+
   long lastSequence;
 
   RetainedLog(Replica replica, Streams streams, StoredQueues queues, Runnable onHeadLoaded) {
@@ -74,6 +87,7 @@ public final class RetainedLog implements RowKind {
     this.streams = streams;
     this.queues = queues;
     this.onHeadLoaded = onHeadLoaded;
+    recentEntries = new RecentEntries(queues);
     allEntries = new StoredQueue<>(queues, PARTITION_INDEX, Table.RETAINED_INDEX.getRange(), null);
   }
 
@@ -90,8 +104,19 @@ public final class RetainedLog implements RowKind {
             deadLettersByStreamId.size(), total.get(Resource.DEAD_LETTERS));
   }
 
-  void appendOutput(StreamState stream, byte[] body) {
-    append(stream, false, Retained.UNKNOWN_MODULE_ID, body);
+  /** Takes the fields as they are in the log, since every replica runs this per output. */
+  void appendOutput(
+      StreamState stream,
+      Slice module,
+      Slice key,
+      long generation,
+      long timeMillis,
+      Slice payload) {
+    prefixWriter.truncate(0);
+    RetainedBodies.writeOutputPrefix(
+        prefixWriter, module, key, generation, timeMillis, payload.getLength());
+    prefix.wrap(prefixWriter.getArray(), 0, prefixWriter.getSize());
+    append(stream, false, Retained.UNKNOWN_MODULE_ID, prefix, payload);
   }
 
   void appendDeadLetter(StreamState stream, int moduleId, DeadLetterBody body) {
@@ -99,32 +124,46 @@ public final class RetainedLog implements RowKind {
   }
 
   void append(StreamState stream, boolean isDeadLetter, int moduleId, byte[] body) {
-    Retained entry =
-        new Retained(++lastSequence, stream.getId(), isDeadLetter, body.length, moduleId);
-    entry.body = body;
-    allEntries.add(entry);
-    getQueue(stream.getId(), isDeadLetter).add(entry);
-    charge(stream, entry, 1);
+    append(stream, isDeadLetter, moduleId, Slice.of(body), new Slice());
   }
 
-  private void remove(StreamState stream, Retained entry) {
-    allEntries.remove(entry);
-    getQueue(stream.getId(), entry.isDeadLetter).remove(entry);
-    charge(streams.edit(stream), entry, -1);
+  private void append(
+      StreamState stream, boolean isDeadLetter, int moduleId, Slice bodyPrefix, Slice bodySuffix) {
+    recentEntries.append(
+        stream.getId(), isDeadLetter, ++lastSequence, moduleId, bodyPrefix, bodySuffix);
+    charge(stream, isDeadLetter, 1, bodyPrefix.getLength() + bodySuffix.getLength());
   }
 
-  private static void charge(StreamState stream, Retained entry, long sign) {
-    ResourceUsage usage = stream.getUsage();
-    if (!entry.isDeadLetter) {
-      usage.add(Resource.BACKLOG_BYTES, sign * entry.getChargedBytes());
+  /**
+   * Makes the next flush delete the rows of a queue's entries, which earlier ones have collected.
+   */
+  private void deleteRows(List<Retained> entries) {
+    int startIndex = 0;
+    for (int endIndex = 1; endIndex <= entries.size(); endIndex++) {
+      Retained last = entries.get(endIndex - 1);
+      if (endIndex == entries.size() || entries.get(endIndex).sequence != last.sequence + 1) {
+        Retained span = last.createSpan(entries.get(startIndex).sequence);
+        allEntries.removeSpan(span);
+        getQueue(span.streamId, span.isDeadLetter).removeSpan(span);
+        startIndex = endIndex;
+      }
+    }
+  }
+
+  /** Both {@code count} and {@code bodyBytes} are negative for a removal. */
+  private void charge(StreamState stream, boolean isDeadLetter, long count, long bodyBytes) {
+    ResourceUsage usage = streams.edit(stream).getUsage();
+    long chargedBytes = bodyBytes + count * Retained.OVERHEAD_BYTES;
+    if (!isDeadLetter) {
+      usage.add(Resource.BACKLOG_BYTES, chargedBytes);
       return;
     }
-    usage.add(Resource.DEAD_LETTERS, sign);
+    usage.add(Resource.DEAD_LETTERS, count);
     usage.add(
         Resource.DEAD_LETTER_BYTES,
         usage.get(Resource.DEAD_LETTERS) == 0
             ? -usage.get(Resource.DEAD_LETTER_BYTES)
-            : sign * entry.getChargedBytes());
+            : chargedBytes);
   }
 
   /** Releases a stream's outputs up to {@code throughSequence}, in the record at a position. */
@@ -144,9 +183,13 @@ public final class RetainedLog implements RowKind {
    */
   public void removeEntry(
       StreamState stream, boolean isDeadLetter, long sequence, long chargedBytes) {
-    Retained entry =
-        getQueue(stream.getId(), isDeadLetter)
-            .findInMemory(Retained.createProbe(stream.getId(), sequence));
+    RecentQueue recent = recentEntries.findQueue(stream.getId(), isDeadLetter);
+    Retained entry = recent == null ? null : recentEntries.remove(recent, sequence);
+    if (entry == null) {
+      entry =
+          getQueue(stream.getId(), isDeadLetter)
+              .findInMemory(Retained.createProbe(stream.getId(), sequence));
+    }
     if (entry == null) {
       ResourceUsage usage = stream.getUsage();
       long sizeBytes =
@@ -158,7 +201,10 @@ public final class RetainedLog implements RowKind {
           new Retained(
               sequence, stream.getId(), isDeadLetter, bodyBytes, Retained.UNKNOWN_MODULE_ID);
     }
-    remove(stream, entry);
+    if (sequence <= collectedSequence) {
+      deleteRows(List.of(entry));
+    }
+    charge(stream, isDeadLetter, -1, -entry.bodyBytes);
   }
 
   @Override
@@ -179,17 +225,42 @@ public final class RetainedLog implements RowKind {
 
   /** Returns whether no released entry is left. If one may be, it continues after a load. */
   private boolean deleteReleased(StreamState stream, boolean isDeadLetter) {
+    long throughSequence = stream.getLastReleasedSequence(isDeadLetter);
+    RecentQueue recent = recentEntries.findQueue(stream.getId(), isDeadLetter);
+    if (recent != null) {
+      deleteRecent(stream, recent, throughSequence);
+    }
     StoredQueue<Retained> queue = findQueue(stream.getId(), isDeadLetter);
     if (queue == null) {
       return true;
     }
-    long throughSequence = stream.getLastReleasedSequence(isDeadLetter);
-    for (Retained first = queue.findFirst();
-        first != null && first.sequence <= throughSequence;
-        first = queue.findFirst()) {
-      remove(stream, first);
+    List<Retained> released = new ArrayList<>();
+    for (Retained entry : queue.getHead()) {
+      if (entry.sequence > throughSequence) {
+        break;
+      }
+      released.add(entry);
+      charge(stream, isDeadLetter, -1, -entry.bodyBytes);
     }
+    deleteRows(released);
     return requestHead(stream, queue, throughSequence);
+  }
+
+  private void deleteRecent(StreamState stream, RecentQueue recent, long throughSequence) {
+    if (!recent.openCursor(0).hasEntryThrough(throughSequence)) {
+      return;
+    }
+    deleteRows(
+        RecentEntries.mergeEntries(
+            List.of(recent), 0, Math.min(throughSequence, collectedSequence), Integer.MAX_VALUE));
+    int oldCount = recent.getCount();
+    long oldBodyBytes = recent.getBodyBytes();
+    recentEntries.removeThrough(recent, throughSequence);
+    charge(
+        stream,
+        recent.isDeadLetter,
+        recent.getCount() - oldCount,
+        recent.getBodyBytes() - oldBodyBytes);
   }
 
   /** Returns whether a queue's head reaches a sequence, and starts to extend it if not. */
@@ -206,10 +277,15 @@ public final class RetainedLog implements RowKind {
     return false;
   }
 
-  /** Returns the last of a stream's first outputs up to a sequence that is in memory, or 0. */
+  /** Returns the last of a stream's outputs up to a sequence that is in memory, or 0. */
   public long findLastLoadedOutput(StreamState stream, long throughSequence) {
-    long lastFound = 0;
-    for (Retained entry : getQueue(stream.getId(), false).getHead()) {
+    RecentQueue recent = recentEntries.findQueue(stream.getId(), false);
+    long lastFound = recent == null ? 0 : recent.findLastSequence(throughSequence);
+    StoredQueue<Retained> queue = findQueue(stream.getId(), false);
+    if (lastFound > 0 || queue == null) {
+      return lastFound;
+    }
+    for (Retained entry : queue.getHead()) {
       if (entry.sequence > throughSequence) {
         break;
       }
@@ -223,23 +299,27 @@ public final class RetainedLog implements RowKind {
    * more of them if not.
    */
   public boolean requestOutputs(StreamState stream, long throughSequence) {
-    return requestHead(stream, getQueue(stream.getId(), false), throughSequence);
+    StoredQueue<Retained> queue = findQueue(stream.getId(), false);
+    return queue == null || requestHead(stream, queue, throughSequence);
   }
 
   /** Returns false only if no output of a stream, or of all streams, follows a sequence. */
   public boolean mayHaveOutputsAfter(int streamId, long sequence) {
-    StoredQueue<Retained> queue = findOutputs(streamId);
-    return queue != null && queue.mayHaveAfter(Retained.createProbe(streamId, sequence));
+    StoredQueue<Retained> queue = findStoredQueue(streamId, false);
+    if (queue != null && queue.mayHaveAfter(Retained.createProbe(streamId, sequence))) {
+      return true;
+    }
+    for (RecentQueue recent : recentEntries.listQueues(streamId, false, sequence)) {
+      if (recent.openCursor(sequence).hasEntryThrough(Long.MAX_VALUE)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Lists outputs of a stream, or of all streams: at once if they are in memory. */
   public void listOutputs(int streamId, long afterSequence, int maxCount, Consumer<Page> callback) {
-    list(
-        findOutputs(streamId),
-        Retained.createProbe(streamId, afterSequence),
-        false,
-        maxCount,
-        callback);
+    list(streamId, false, afterSequence, maxCount, callback);
   }
 
   /**
@@ -253,18 +333,27 @@ public final class RetainedLog implements RowKind {
 
   private void addStreamIds(
       IntHashSet streamIds, long afterSequence, long throughSequence, Consumer<IntHashSet> onDone) {
-    listOutputs(
+    listStored(
         PartitionRequest.ALL_STREAMS,
+        false,
         afterSequence,
         Math.clamp(throughSequence - afterSequence, 1, SCAN_PAGE_COUNT),
         page -> {
-          for (Retained entry : page.entries()) {
+          for (Retained entry : selectUnreleased(page, false)) {
             if (entry.sequence <= throughSequence) {
               streamIds.add(entry.streamId);
             }
           }
-          if (page.throughSequence() < throughSequence) {
-            addStreamIds(streamIds, page.throughSequence(), throughSequence, onDone);
+          if (page.isLast()) {
+            for (RecentQueue recent : recentEntries.listQueues(afterSequence)) {
+              if (!recent.isDeadLetter
+                  && recent.openCursor(afterSequence).hasEntryThrough(throughSequence)) {
+                streamIds.add(recent.streamId);
+              }
+            }
+          }
+          if (!page.isLast() && page.entries().getLast().sequence < throughSequence) {
+            addStreamIds(streamIds, page.entries().getLast().sequence, throughSequence, onDone);
           } else {
             onDone.accept(streamIds);
           }
@@ -274,34 +363,58 @@ public final class RetainedLog implements RowKind {
   /** Lists dead letters of a stream: at once if they are in memory. */
   public void listDeadLetters(
       int streamId, long afterSequence, int maxCount, Consumer<Page> callback) {
-    list(
-        findQueue(streamId, true),
-        Retained.createProbe(streamId, afterSequence),
-        true,
-        maxCount,
-        callback);
+    list(streamId, true, afterSequence, maxCount, callback);
   }
 
   private void list(
-      @Nullable StoredQueue<Retained> queue,
-      Retained after,
+      int streamId,
       boolean isDeadLetter,
+      long afterSequence,
       int maxCount,
       Consumer<Page> callback) {
-    if (queue == null) {
-      callback.accept(new Page(List.of(), lastSequence));
-      return;
-    }
-    queue.list(
-        after,
+    listStored(
+        streamId,
+        isDeadLetter,
+        afterSequence,
         maxCount,
-        page ->
-            callback.accept(
-                new Page(
-                    page.entries().stream()
-                        .filter(entry -> entry.isDeadLetter == isDeadLetter && !isReleased(entry))
-                        .toList(),
-                    page.isLast() ? lastSequence : page.entries().getLast().sequence)));
+        stored -> {
+          List<Retained> entries = selectUnreleased(stored, isDeadLetter);
+          if (!stored.isLast()) {
+            callback.accept(new Page(entries, stored.entries().getLast().sequence));
+            return;
+          }
+          List<RecentQueue> sources =
+              recentEntries.listQueues(streamId, isDeadLetter, afterSequence);
+          entries.addAll(
+              RecentEntries.mergeEntries(
+                  sources, afterSequence, lastSequence, maxCount + 1 - entries.size()));
+          boolean isLast = entries.size() <= maxCount;
+          if (!isLast) {
+            entries.removeLast();
+          }
+          callback.accept(new Page(entries, isLast ? lastSequence : entries.getLast().sequence));
+        });
+  }
+
+  /** During {@code callback}, the recent entries are exactly those that follow a last page. */
+  private void listStored(
+      int streamId,
+      boolean isDeadLetter,
+      long afterSequence,
+      int maxCount,
+      Consumer<StoredQueue.Page<Retained>> callback) {
+    StoredQueue<Retained> queue = findStoredQueue(streamId, isDeadLetter);
+    if (queue == null) {
+      callback.accept(new StoredQueue.Page<>(List.of(), /* isLast= */ true));
+    } else {
+      queue.list(Retained.createProbe(streamId, afterSequence), maxCount, callback);
+    }
+  }
+
+  private List<Retained> selectUnreleased(StoredQueue.Page<Retained> page, boolean isDeadLetter) {
+    List<Retained> entries = new ArrayList<>(page.entries());
+    entries.removeIf(entry -> entry.isDeadLetter != isDeadLetter || isReleased(entry));
+    return entries;
   }
 
   /** Returns whether a trim or a drop has covered an entry. Its stream must still have rows. */
@@ -312,21 +425,23 @@ public final class RetainedLog implements RowKind {
 
   /** Passes the bodies of entries that were just listed to {@code callback}. */
   public void readOutputs(List<Retained> entries, Consumer<List<OutputBody>> callback) {
-    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::decodeOutput, callback);
+    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::readOutput, callback);
   }
 
   /** Like {@link #readOutputs}. */
   public void readDeadLetters(List<Retained> entries, Consumer<List<DeadLetterBody>> callback) {
-    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::decodeDeadLetter, callback);
+    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::readDeadLetter, callback);
   }
 
   /** Like {@link #readOutputs}, for the keys of outputs or dead letters. */
   public void readKeys(List<Retained> entries, Consumer<List<String>> callback) {
-    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::decodeKey, callback);
+    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::readKey, callback);
   }
 
-  private @Nullable StoredQueue<Retained> findOutputs(int streamId) {
-    return streamId == PartitionRequest.ALL_STREAMS ? allEntries : findQueue(streamId, false);
+  private @Nullable StoredQueue<Retained> findStoredQueue(int streamId, boolean isDeadLetter) {
+    return streamId == PartitionRequest.ALL_STREAMS
+        ? allEntries
+        : findQueue(streamId, isDeadLetter);
   }
 
   private @Nullable StoredQueue<Retained> findQueue(int streamId, boolean isDeadLetter) {
@@ -340,10 +455,41 @@ public final class RetainedLog implements RowKind {
 
   private StoredQueue<Retained> addQueue(
       int streamId, boolean isDeadLetter, StoredQueue.@Nullable Gap<Retained> gap) {
-    RetainedRows.StreamIndex index = isDeadLetter ? DEAD_LETTER_INDEX : OUTPUT_INDEX;
+    RetainedRows.StreamIndex index = RetainedRows.getStreamIndex(isDeadLetter);
     StoredQueue<Retained> queue = new StoredQueue<>(queues, index, index.getRange(streamId), gap);
     (isDeadLetter ? deadLettersByStreamId : outputsByStreamId).put(streamId, queue);
     return queue;
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch) {
+    collectedSequence = lastSequence;
+    recentEntries.collectChanges(batch);
+  }
+
+  @Override
+  public void onChangesStored() {
+    List<RecentQueue> sources = recentEntries.listQueues(0);
+    appendStored(allEntries, sources);
+    for (RecentQueue recent : sources) {
+      if (recent.openCursor(0).hasEntryThrough(collectedSequence)) {
+        appendStored(getQueue(recent.streamId, recent.isDeadLetter), List.of(recent));
+        recentEntries.removeThrough(recent, collectedSequence);
+      }
+    }
+  }
+
+  private void appendStored(StoredQueue<Retained> queue, List<RecentQueue> sources) {
+    long lastStoredSequence = 0;
+    for (RecentQueue source : sources) {
+      lastStoredSequence = Math.max(lastStoredSequence, source.findLastSequence(collectedSequence));
+    }
+    List<Retained> firstEntries =
+        RecentEntries.mergeEntries(
+            sources, 0, collectedSequence, StoredQueue.IDLE_WINDOW_COUNT + 1);
+    firstEntries.replaceAll(Retained::withoutBody);
+    queue.appendStored(
+        firstEntries, Retained.createProbe(PartitionRequest.ALL_STREAMS, lastStoredSequence));
   }
 
   @Override
@@ -364,6 +510,7 @@ public final class RetainedLog implements RowKind {
 
   @Override
   public void onLoaded() {
+    collectedSequence = lastSequence;
     if (hasEntries(streams.getTotal(), false) || hasEntries(streams.getTotal(), true)) {
       allEntries =
           new StoredQueue<>(

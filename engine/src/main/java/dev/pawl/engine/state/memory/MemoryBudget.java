@@ -80,6 +80,12 @@ public final class MemoryBudget {
     return usedBytes - limitBytes - Math.max(MIN_OVERSHOOT_BYTES, limitBytes / 4);
   }
 
+  /** Returns how much more a {@link QueueBudget} that has {@code borrowedBytes} may borrow. */
+  long getLendableBytes(long borrowedBytes) {
+    long maxBytes = limitBytes / 4;
+    return Math.max(0, Math.min(maxBytes - borrowedBytes, limitBytes - maxBytes - usedBytes));
+  }
+
   /** Returns whether there is room to load instances that no request needs yet. */
   public boolean hasRoomToWarm() {
     return usedBytes < limitBytes - limitBytes / 8;

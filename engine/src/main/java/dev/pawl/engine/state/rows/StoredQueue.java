@@ -10,7 +10,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +40,9 @@ public final class StoredQueue<E extends Comparable<E>> {
     }
 
     /** Returns the memory that an entry holds besides its fixed-size objects. */
-    int getVariableBytes(E entry);
-
-    /** An entry in memory is now readable from the store. */
-    default void onStored(E entry) {}
+    default int getVariableBytes(E entry) {
+      return 0;
+    }
   }
 
   /** The entries in ({@code after}, {@code through}] may be in the store alone. */
@@ -54,7 +52,7 @@ public final class StoredQueue<E extends Comparable<E>> {
   public record Page<E>(List<E> entries, boolean isLast) {}
 
   /** The entries that stay in memory after a flush. */
-  private static final int IDLE_WINDOW_COUNT = 16;
+  public static final int IDLE_WINDOW_COUNT = 16;
 
   /** Fewer stay once their {@link Layout#getVariableBytes} reach this. */
   private static final int IDLE_WINDOW_BYTES = 512;
@@ -109,6 +107,21 @@ public final class StoredQueue<E extends Comparable<E>> {
     onChanged(entry, cancelsRemoval);
   }
 
+  /**
+   * Adds entries that follow all others, and that the flush which has just ended has stored.
+   *
+   * @param firstEntries all of them, or more than {@link #IDLE_WINDOW_COUNT}
+   */
+  public void appendStored(List<E> firstEntries, E lastEntry) {
+    for (E entry : firstEntries) {
+      if (gap != null || window.size() >= IDLE_WINDOW_COUNT) {
+        gap = new Gap<>(gap == null ? window.lastKey() : gap.after(), lastEntry);
+        return;
+      }
+      window.put(entry, true);
+    }
+  }
+
   /** Removes an entry that the queue has, whether or not it is in memory. */
   public void remove(E entry) {
     boolean cancelsAddition = Boolean.FALSE.equals(window.remove(entry));
@@ -116,6 +129,18 @@ public final class StoredQueue<E extends Comparable<E>> {
       removals.put(entry, false);
     }
     onChanged(entry, cancelsAddition);
+  }
+
+  /**
+   * Removes consecutive entries as one change. {@code span} must compare as equal to each of them,
+   * and {@link Layout#delete} must delete all of their rows.
+   */
+  public void removeSpan(E span) {
+    for (boolean isFound = true; isFound; ) {
+      isFound = window.remove(span) != null;
+    }
+    removals.put(span, false);
+    onChanged(span, /* cancelsEarlierChange= */ false);
   }
 
   private void onChanged(E entry, boolean cancelsEarlierChange) {
@@ -227,12 +252,10 @@ public final class StoredQueue<E extends Comparable<E>> {
               stored.isLast()
                   ? window.tailMap(after, false)
                   : window.subMap(after, false, stored.entries().getLast(), true);
-          // An entry in memory takes precedence over its decoded row, since it may hold more.
-          TreeSet<E> merged =
-              new TreeSet<>(createPage(inMemory.keySet(), maxCount + 1, true).entries());
-          stored.entries().stream()
-              .filter(entry -> !removals.containsKey(entry))
-              .forEach(merged::add);
+          List<E> merged = new ArrayList<>(stored.entries());
+          merged.removeIf(entry -> removals.containsKey(entry) || inMemory.containsKey(entry));
+          merged.addAll(createPage(inMemory.keySet(), maxCount + 1, true).entries());
+          merged.sort(null);
           if (merged.isEmpty() && !stored.isLast()) {
             list(stored.entries().getLast(), maxCount, callback);
           } else {
@@ -292,7 +315,6 @@ public final class StoredQueue<E extends Comparable<E>> {
       E entry = next.getKey();
       boolean isInHead = headEnd == null || entry.compareTo(headEnd) <= 0;
       if (next.getValue()) {
-        layout.onStored(entry);
         variableBytes += layout.getVariableBytes(entry);
         if (!isInHead) {
           lastEvicted = entry;

@@ -40,7 +40,11 @@ public final class StoredQueues implements RowKind {
 
   public void addUnflushedBytes(long bytes) {
     unflushedBytes += bytes;
-    budget.addBytes(bytes);
+    budget.addBytes(bytes, 0);
+    requestFlushIfExceeded();
+  }
+
+  public void requestFlushIfExceeded() {
     if (budget.isExceededBy(unflushedBytes)) {
       replica.requestFlush();
     }
@@ -80,8 +84,7 @@ public final class StoredQueues implements RowKind {
     flushingQueues = changedQueues;
     changedQueues = new ArrayList<>();
     flushingQueues.forEach(queue -> queue.collectChanges(batch));
-    budget.addBytes(-unflushedBytes);
-    budget.addFlushingBytes(unflushedBytes);
+    budget.addBytes(-unflushedBytes, unflushedBytes);
     flushingBytes += unflushedBytes;
     unflushedBytes = 0;
   }
@@ -90,7 +93,7 @@ public final class StoredQueues implements RowKind {
   public void onChangesStored() {
     flushingQueues.forEach(StoredQueue::onChangesStored);
     flushingQueues = List.of();
-    budget.addFlushingBytes(-flushingBytes);
+    budget.addBytes(0, -flushingBytes);
     flushingBytes = 0;
     List<Runnable> loads = List.copyOf(deferredLoads);
     deferredLoads.clear();
@@ -99,8 +102,7 @@ public final class StoredQueues implements RowKind {
 
   /** Returns this partition's bytes and share to the budget. */
   public void close() {
-    budget.addBytes(-unflushedBytes);
-    budget.addFlushingBytes(-flushingBytes);
+    budget.addBytes(-unflushedBytes, -flushingBytes);
     budget.addPartitions(-1);
   }
 }
