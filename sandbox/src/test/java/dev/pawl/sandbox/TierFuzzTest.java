@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class TierFuzzTest {
   private static final int SEED_COUNT = 300 * Integer.getInteger("pawl.differential.scale", 1);
   private static final long FIRST_SEED = Long.getLong("pawl.differential.seed", 0);
-  private static final int CASES_PER_SEED = 40;
+  private static final int CASES_PER_SEED = 80;
   private static final long MAX_FUEL = 100_000;
   private static final byte[] CONFIG = {1, 2, 3, 4, 5, 6, 7};
 

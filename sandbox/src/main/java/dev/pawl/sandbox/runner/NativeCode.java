@@ -47,6 +47,11 @@ public final class NativeCode extends Allocation {
     try {
       code.install(compiled.link(code.getAddress()));
       isInstalled = true;
+    } catch (VerificationException e) {
+      // A tenant can cause this with a valid module, so it is no sign of a faulty compiler.
+      throw e.getRule() == VerificationException.Rule.WORK_LIMIT
+          ? new CompilerBudget.ExceededException("the verifier's work")
+          : e;
     } finally {
       if (!isInstalled) {
         code.free();

@@ -285,8 +285,10 @@ public final class NativeRunner implements AutoCloseable {
     int index = (int) machine.getRegister(FIRST_LOCAL + 3);
     checkExit(index >= 0 && index < segments.length);
     operandWord[0] = index;
-    machine.globals = new long[current.globals().length];
-    int slot = machine.globals.length - segments.length + index;
+    if (machine.globals.length < current.globals().length) {
+      machine.globals = new long[current.globals().length];
+    }
+    int slot = current.globals().length - segments.length + index;
     machine.globals[slot] = space.get(ContextLayout.getGlobalOffset(slot));
     checkExit(machine.globals[slot] <= segments[index].length);
     BulkMemory.execute(machine, current, word);

@@ -43,9 +43,9 @@ final class CodeUnit {
   private static final int RETRY_CALLBACK_COUNT = 4096;
 
   /** A compilation of a tenant's binary takes at most about a second. */
-  private static final long MAX_STEPS = 1 << 27;
+  static final long MAX_STEPS = 1 << 27;
 
-  private static final long MAX_CODE_BYTES = 8 << 20;
+  static final long MAX_CODE_BYTES = 8 << 20;
 
   private final TierServices services;
   private final CompiledModule module;

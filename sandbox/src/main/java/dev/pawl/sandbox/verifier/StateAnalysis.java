@@ -52,6 +52,7 @@ final class StateAnalysis {
   }
 
   void check() {
+    workLimit.startFunction();
     entryStates[0] = state;
     pendingBlocks.set(0);
     // Whole sweeps collect all of a loop's back edges before its header is checked again.

@@ -12,10 +12,22 @@ final class WorkLimit {
   /** Compiled Rust and C need about 9, and Go 13. */
   private static final long UNITS_PER_BYTE = 64;
 
+  /**
+   * One function's states are in memory at a time. The script engine's largest needs 1.2 million.
+   */
+  private static final long MAX_UNITS_PER_FUNCTION = 1 << 24;
+
   private long remainingUnits;
+
+  /** What must remain when the current function is done. */
+  private long minRemainingUnits;
 
   WorkLimit(int codeLength) {
     remainingUnits = BASE_UNITS + UNITS_PER_BYTE * codeLength;
+  }
+
+  void startFunction() {
+    minRemainingUnits = Math.max(0, remainingUnits - MAX_UNITS_PER_FUNCTION);
   }
 
   void spend(long units) {
@@ -24,7 +36,7 @@ final class WorkLimit {
 
   /** Throws if the limit is exceeded, and names the instruction at {@code offset}. */
   void check(int offset) {
-    if (remainingUnits < 0) {
+    if (remainingUnits < minRemainingUnits) {
       throw new VerificationException(Rule.WORK_LIMIT, offset);
     }
   }

@@ -103,6 +103,11 @@ class CodeVerifierTest {
             + "mov [rsp + %d], rdi; sub r15, 1; jge top; jmp FALLBACK".formatted(8 * count),
         // Each block keeps a state with a large frame.
         "sub rsp, 65536;" + "bytes 7400;".repeat(count) + "jmp FALLBACK",
+        // The same, in a function that much other code would pay for.
+        "sub rsp, 65536;"
+            + "bytes 7400;".repeat(5 * count)
+            + "jmp FALLBACK; bytes "
+            + "90".repeat(1 << 20),
         // Each check copies all earlier ranges.
         repeat(count, i -> "cmp byte [rbp + %d], 1; jb FALLBACK;".formatted(512 * i)) + "RETURN",
         // Each jump has an edge for each entry of one table.
