@@ -120,6 +120,12 @@ final class ModuleCommand {
             "Starts a rollout, in which only this share of the keys gets the new version.")
     private @Nullable Integer percent;
 
+    @Option(
+        names = "--slices",
+        paramLabel = "N",
+        description = "The number of partitions of a new stream (default: all).")
+    private @Nullable Integer sliceCount;
+
     @Mixin private InputOptions inputOptions;
 
     private String describeConversion(ModuleDefinition module) {
@@ -145,7 +151,8 @@ final class ModuleCommand {
                       wasm,
                       resetsState,
                       configFile == null ? null : ModuleFiles.readConfig(configFile),
-                      percent));
+                      percent,
+                      sliceCount));
       ModuleDefinition module = deployment.module();
       Rollout rollout = module.findRunningRollout();
       String details =

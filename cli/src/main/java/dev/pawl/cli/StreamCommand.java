@@ -9,6 +9,7 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,7 +18,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "stream",
     description = "Lists and removes streams. Deploying a module creates one.",
-    subcommands = {StreamCommand.ListAll.class, StreamCommand.Remove.class})
+    subcommands = {
+      StreamCommand.ListAll.class,
+      StreamCommand.ListSlices.class,
+      StreamCommand.Remove.class
+    })
 final class StreamCommand {
   private StreamCommand() {}
 
@@ -40,6 +45,17 @@ final class StreamCommand {
                     "subscriptions",
                     stream.subscriptions().stream().map(Subscription::name).toList()));
       }
+    }
+  }
+
+  @Command(name = "slices", description = "Lists a stream's ranges of keys, with their partitions.")
+  static final class ListSlices extends OneStreamCommand {
+    @Override
+    public void run(PawlClient client, Printer printer) {
+      client
+          .getAdmin()
+          .listSlices(name.tenant(), name.stream())
+          .forEach(slice -> printer.printRow(Rows.describeSlice(slice)));
     }
   }
 

@@ -9,7 +9,6 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
 import dev.pawl.client.SendBuffer;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -190,14 +189,14 @@ class SendFilesTest extends ClientCommandsTestBase {
         SendBuffer buffer = producer.createSendBuffer((_, _, _) -> {});
         Writer writer = Files.newBufferedWriter(file)) {
       int streamId = client.findStream(tenant, "gps").id();
-      Partitioner partitioner = client.getRouting().partitioner();
+
       byte[] lastKey =
           IntStream.range(0, 100)
               .mapToObj(index -> ("k" + index).getBytes(UTF_8))
               .filter(
                   key ->
-                      partitioner.getPartition(streamId, key)
-                          != partitioner.getPartition(streamId, "early".getBytes(UTF_8)))
+                      client.getStreamRouting(streamId).getPartition(key)
+                          != client.getStreamRouting(streamId).getPartition("early"))
               .findFirst()
               .orElseThrow();
       Message last = Message.of(lastKey, payload.getBytes(UTF_8));

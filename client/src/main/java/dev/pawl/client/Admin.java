@@ -339,6 +339,15 @@ public final class Admin {
 
   /** Deploys with any combination of the request's options. */
   public Deployment deployVersion(DeployModule request) {
+    // A catalog's leader of release 0.2.0 would ignore the count. A later one checks it.
+    if (request.sliceCount() != null
+        && client.getRouting().clusterVersion() < ClusterFeature.LAST_AUTOMATIC_VERSION
+        && client.refreshRouting().clusterVersion() < ClusterFeature.LAST_AUTOMATIC_VERSION) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "slices needs cluster version %d; upgrade every node, and run 'pawl cluster upgrade'"
+              .formatted(ClusterFeature.SLICES.getVersion()));
+    }
     return callCatalog(request);
   }
 
@@ -423,6 +432,11 @@ public final class Admin {
 
   public StreamDefinition describeStream(String tenant, String stream) {
     return callCatalog(new DescribeStream(tenant, stream));
+  }
+
+  /** Lists a stream's slices, in the order of their hashes. It asks only their partitions. */
+  public List<SliceStatus> listSlices(String tenant, String stream) {
+    return SliceStatus.fetchAll(client, findStreamId(tenant, stream));
   }
 
   /** Lists the streams of a tenant or, with a null tenant, all that the token can reach. */

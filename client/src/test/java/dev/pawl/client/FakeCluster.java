@@ -44,6 +44,7 @@ import dev.pawl.protocol.frames.OrderTag;
 import dev.pawl.protocol.frames.SendResults;
 import dev.pawl.protocol.frames.SendResults.Outcome;
 import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.protocol.values.SequenceGap;
 import dev.pawl.protocol.wire.WireWriter;
@@ -411,7 +412,8 @@ public final class FakeCluster implements AutoCloseable {
           PARTITIONER,
           nodes.stream().map(node -> new Routing.NodeAddress(node.id, node.getAddress())).toList(),
           Collections.nCopies(PARTITION_COUNT + 1, List.of(1, 2, 3)),
-          Integer.MAX_VALUE);
+          Integer.MAX_VALUE,
+          ClusterFeature.LATEST_VERSION);
     } else if (request instanceof DescribeStream || request instanceof FindStream) {
       return lookupScript.apply(request);
     } else if (request instanceof CheckStream && unreadablePartitions.contains(group)) {

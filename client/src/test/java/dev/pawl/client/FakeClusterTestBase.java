@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.routing.StreamRouting;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -45,7 +46,7 @@ public abstract class FakeClusterTestBase {
   }
 
   static int getPartition(int streamId, String key) {
-    return FakeCluster.PARTITIONER.getPartition(streamId, key.getBytes(UTF_8));
+    return StreamRouting.ofOriginalSlices(FakeCluster.PARTITIONER, streamId).getPartition(key);
   }
 
   public static void assertEnds(

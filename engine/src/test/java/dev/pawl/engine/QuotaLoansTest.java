@@ -1,6 +1,5 @@
 package dev.pawl.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
@@ -87,7 +86,7 @@ class QuotaLoansTest {
     String key =
         IntStream.range(0, 100)
             .mapToObj(index -> "k" + index)
-            .filter(it -> fixture.catalog.getPartitioner().getPartition(1, it.getBytes(UTF_8)) == 1)
+            .filter(it -> fixture.catalog.getStreamRouting(1).getPartition(it) == 1)
             .findFirst()
             .orElseThrow();
     boolean isApplied;

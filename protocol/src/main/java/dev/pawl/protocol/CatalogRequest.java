@@ -172,6 +172,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    *
    * @param config the new version's configuration, or null to keep the module's
    * @param percent the share of keys that get the new version in a {@link Rollout}, or null for all
+   * @param sliceCount that of a new stream, or null for one in each partition. An existing stream
+   *     must have it
    */
   @Operation(roles = ADMIN, effect = CHANGE)
   record DeployModule(
@@ -181,7 +183,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       byte[] wasm,
       boolean resetState,
       byte @Nullable [] config,
-      @Nullable Integer percent)
+      @Nullable Integer percent,
+      @Nullable Integer sliceCount)
       implements CatalogRequest<Deployment>, ModuleChange {
     private static final int BYTES_PER_CHANGE = 128 << 10;
 
@@ -200,12 +203,27 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       this(tenant, stream, module, wasm, resetState, config, null);
     }
 
+    public DeployModule(
+        String tenant,
+        String stream,
+        String module,
+        byte[] wasm,
+        boolean resetState,
+        byte @Nullable [] config,
+        @Nullable Integer percent) {
+      this(tenant, stream, module, wasm, resetState, config, percent, null);
+    }
+
+    public DeployModule withSliceCount(@Nullable Integer count) {
+      return new DeployModule(tenant, stream, module, wasm, resetState, config, percent, count);
+    }
+
     @Override
     public Request<ChangeId> createBeginRequest() {
       return new BeginCatalogChange(tenant, stream, module);
     }
 
-    /** Every node compiles the module, so a large one costs more. */
+    /** Each hosting node compiles the module, so a large one costs more. */
     @Override
     public int getCost() {
       return 1 + (wasm.length + (config == null ? 0 : config.length)) / BYTES_PER_CHANGE;

@@ -52,14 +52,6 @@ public record Partitioner(
     return stored == null ? getOriginalSlices() : stored;
   }
 
-  public int partitionCount() {
-    return originalPartitionCount;
-  }
-
-  public int getPartition(int streamId, byte[] key) {
-    return getOriginalSlices().getPartition(computeKeyHash(streamId, key, 0, key.length));
-  }
-
   public long computeKeyHash(int streamId, byte[] key, int offset, int length) {
     return computeStreamHash(streamId, 0, key, offset, length);
   }

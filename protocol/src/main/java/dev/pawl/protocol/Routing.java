@@ -8,13 +8,15 @@ import java.util.List;
  *
  * @param replicaIdsByGroup node ids in order of leader preference; index 0 is the catalog
  * @param lastUniformStreamId up to this id, each stream has {@link Partitioner#getOriginalSlices}
+ * @param clusterVersion 0 from a node before release 0.3.0
  */
 public record Routing(
     long revision,
     Partitioner partitioner,
     List<NodeAddress> nodes,
     List<List<Integer>> replicaIdsByGroup,
-    int lastUniformStreamId) {
+    int lastUniformStreamId,
+    int clusterVersion) {
   /** The group id of a {@link CatalogRequest}. */
   public static final int CATALOG_GROUP = 0;
 

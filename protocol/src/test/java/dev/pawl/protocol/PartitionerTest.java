@@ -3,6 +3,7 @@ package dev.pawl.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.routing.StreamRouting;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,7 @@ class PartitionerTest {
     Partitioner partitioner = new Partitioner(1, 2, 10);
     int[] counts = new int[11];
     for (int key = 0; key < 100_000; key++) {
-      counts[partitioner.getPartition(1, Integer.toString(key).getBytes(UTF_8))]++;
+      counts[StreamRouting.ofOriginalSlices(partitioner, 1).getPartition(Integer.toString(key))]++;
     }
     assertThat(Arrays.stream(counts, 1, 11)).allMatch(count -> Math.abs(count - 10_000) < 500);
   }

@@ -139,7 +139,8 @@ final class RequestProxy implements AutoCloseable {
               routing.partitioner(),
               List.of(new Routing.NodeAddress(1, getAddress())),
               routing.replicaIdsByGroup(),
-              routing.lastUniformStreamId()));
+              routing.lastUniformStreamId(),
+              routing.clusterVersion()));
     }
 
     private static byte[] encodeFailure(byte[] frame, ErrorCode code) {

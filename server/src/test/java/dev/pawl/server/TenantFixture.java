@@ -1,6 +1,5 @@
 package dev.pawl.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.Admin;
@@ -13,10 +12,10 @@ import dev.pawl.client.SendResult;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.time.Duration;
@@ -182,11 +181,11 @@ final class TenantFixture {
   private void createModule() {
     admin.deployModule(name, STREAM, MODULE, compileModule(""), false);
     streamId = client.findStream(name, STREAM).id();
-    Partitioner partitioner = client.getRouting().partitioner();
+    StreamRouting routing = client.getStreamRouting(streamId);
     Set<Integer> partitions = new HashSet<>();
-    for (int index = 0; partitions.size() < partitioner.partitionCount(); index++) {
+    for (int index = 0; partitions.size() < routing.slices().countSlices(); index++) {
       String key = "key-" + index;
-      if (partitions.add(partitioner.getPartition(streamId, key.getBytes(UTF_8)))) {
+      if (partitions.add(routing.getPartition(key))) {
         sendMessage(key, 0);
       }
     }

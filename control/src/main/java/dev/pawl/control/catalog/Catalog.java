@@ -87,7 +87,7 @@ public final class Catalog implements Definitions {
   private LossesRow losses = NO_LOSSES;
   private List<Incarnation> incarnations = List.of();
   private Partitioner partitioner = cluster.partitioner();
-  private EnforcementRow enforcement = new EnforcementRow(0, 0);
+  private EnforcementRow enforcement = new EnforcementRow(0, 0, List.of());
   private RecentChanges recentChanges = RecentChanges.EMPTY;
   private ChangeLog changeLog = new ChangeLog();
   private SliceCounts sliceCounts = SliceCounts.EMPTY;
@@ -168,6 +168,15 @@ public final class Catalog implements Definitions {
     return enforcement;
   }
 
+  /** Returns a new set of the partitions that may lack a change that affects them. */
+  public BitSet getPendingPartitions() {
+    if (!enforcement.isPending()) {
+      return new BitSet();
+    }
+    long[] words = enforcement.partitionBits().stream().mapToLong(Long::longValue).toArray();
+    return words.length == 0 ? getPartitions() : BitSet.valueOf(words);
+  }
+
   public RecentChanges getRecentChanges() {
     return recentChanges;
   }
@@ -231,7 +240,8 @@ public final class Catalog implements Definitions {
             .map(node -> new Routing.NodeAddress(node.getId(), node.spec().address()))
             .toList(),
         assignments.values().stream().map(Assignment::getHostIds).toList(),
-        getLastUniformStreamId());
+        getLastUniformStreamId(),
+        cluster.clusterVersion());
   }
 
   /** An unfinished restore has reserved ids, whose streams may yet get any slices. */
@@ -394,7 +404,7 @@ public final class Catalog implements Definitions {
 
   @Override
   public int getPartitionCount() {
-    return Math.max(0, assignments.size() - 1);
+    return Math.max(partitioner.originalPartitionCount(), assignments.size() - 1);
   }
 
   /** Returns a new set of all partitions. */
@@ -428,20 +438,23 @@ public final class Catalog implements Definitions {
    */
   public @Nullable SliceMap planSlices(int sliceCount) {
     int partitionCount = getPartitionCount();
-    if (sliceCount < 1 || sliceCount > partitionCount) {
+    if (sliceCount == partitionCount) {
+      return sliceCount == partitioner.originalPartitionCount()
+          ? null
+          : SliceMap.ofAllPartitions(sliceCount);
+    } else if (sliceCount < 1 || sliceCount > partitionCount) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "slices is %d, but must be from 1 to the cluster's %d partitions"
               .formatted(sliceCount, partitionCount));
-    } else if (sliceCount < partitionCount && !isEnabled(ClusterFeature.SLICES)) {
+    } else if (!isEnabled(ClusterFeature.SLICES)) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "a stream with fewer slices than partitions needs cluster version %d; run 'pawl cluster upgrade'"
               .formatted(ClusterFeature.SLICES.getVersion()));
     }
     int firstPartition = sliceCounts.chooseFirstPartition(sliceCount, partitionCount, partitioner);
-    SliceMap slices = SliceMap.ofEqualSlices(sliceCount, firstPartition, partitionCount);
-    return slices.equals(partitioner.getOriginalSlices()) ? null : slices;
+    return SliceMap.ofEqualSlices(sliceCount, firstPartition, partitionCount);
   }
 
   @Override

@@ -315,11 +315,19 @@ public sealed interface Row
    * How far the cluster has followed the catalog, so that any leader can finish a change.
    *
    * @param requiredVersion the last version that a stale copy of the catalog would contradict
-   * @param enforcedVersion a version that every partition and reachable node has confirmed
+   * @param enforcedVersion a version that every affected partition and reachable node has confirmed
+   * @param partitionBits the partitions that the versions between them affect, as the words of a
+   *     {@link BitSet}; empty for all
    */
-  record EnforcementRow(long requiredVersion, long enforcedVersion) implements Row {
+  record EnforcementRow(long requiredVersion, long enforcedVersion, List<Long> partitionBits)
+      implements Row {
     public boolean isPending() {
       return enforcedVersion < requiredVersion;
+    }
+
+    public EnforcementRow withEnforcedVersion(long version) {
+      return new EnforcementRow(
+          requiredVersion, version, version < requiredVersion ? partitionBits : List.of());
     }
   }
 

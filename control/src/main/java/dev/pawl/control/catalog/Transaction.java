@@ -26,6 +26,8 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,41 @@ public final class Transaction {
   /** Returns whether a node that lacks these mutations would give answers that they contradict. */
   public boolean needsEnforcement() {
     return mutations.stream().anyMatch(this::needsEnforcement);
+  }
+
+  /** Records that this transaction must be brought into force, and returns on which partitions. */
+  public BitSet requireEnforcement() {
+    BitSet affected = new BitSet();
+    mutations.stream()
+        .filter(this::needsEnforcement)
+        .map(this::findAffectedPartitions)
+        .forEach(affected::or);
+    BitSet pending = catalog.getPendingPartitions();
+    pending.or(affected);
+    put(
+        new EnforcementRow(
+            getVersion(),
+            catalog.getEnforcement().enforcedVersion(),
+            Arrays.stream(pending.toLongArray()).boxed().toList()));
+    return affected;
+  }
+
+  /** Any stream of a tenant may {@code send} to one that is created or removed. */
+  private BitSet findAffectedPartitions(Mutation mutation) {
+    if (mutation.row() instanceof StreamRow(StreamDefinition stream)) {
+      return mutation.isDeletion() || before.findStream(stream.id()) == null
+          ? getTenantPartitions(stream.tenantId())
+          : before.getStreamPartitions(stream.id());
+    }
+    return mutation.row() instanceof TenantRow tenant
+        ? getTenantPartitions(tenant.id())
+        : catalog.getPartitions();
+  }
+
+  private BitSet getTenantPartitions(int tenantId) {
+    BitSet partitions = before.getTenantPartitions(tenantId);
+    partitions.or(catalog.getTenantPartitions(tenantId));
+    return partitions;
   }
 
   /** Returns whether partitions delete or convert data because of these mutations. */

@@ -222,7 +222,8 @@ public final class IdentityStore {
         routing.partitioner(),
         nodes,
         routing.replicaIdsByGroup(),
-        routing.lastUniformStreamId());
+        routing.lastUniformStreamId(),
+        routing.clusterVersion());
   }
 
   /** Returns the identity, or throws {@link ErrorCode#NOT_INITIALIZED}. */

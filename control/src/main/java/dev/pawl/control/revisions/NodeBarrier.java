@@ -19,9 +19,9 @@ import java.util.function.Consumer;
  * Waits until the copy of the catalog on every reachable node has a version.
  *
  * <p>A node that answers neither directly nor through other nodes is dead or isolated, and is not
- * waited for. It cannot lead a partition without the version, which {@link RevisionBarrier} has put
- * in every log. It fetches the version as soon as it has a peer, and after a restart it accepts no
- * token before that.
+ * waited for. It cannot lead an affected partition without the version, which {@link
+ * RevisionBarrier} has put in those logs. It fetches the version as soon as it has a peer, and
+ * after a restart it accepts no token before that.
  *
  * <p>Nor is a node waited for whose copy is not trusted yet, such as one that is rebuilding or
  * cannot join. It accepts no token, and once asked for the version it trusts no older one.

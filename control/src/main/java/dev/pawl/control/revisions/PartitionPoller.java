@@ -9,6 +9,7 @@ import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.replication.Replica;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one request to the leader of every partition. A leader that a follower names is also asked
+ * Sends one request to the leaders of some partitions. A leader that a follower names is also asked
  * through that follower, since this node may have no link to it.
  */
 public final class PartitionPoller {
@@ -44,13 +45,14 @@ public final class PartitionPoller {
    * @param hedgeIntervalMillis after this time every replica is asked, in case the leader is dead
    */
   public <R extends Record> void poll(
+      BitSet partitions,
       PartitionRequest<R> request,
       long hedgeIntervalMillis,
       long timeoutMillis,
       BiConsumer<Integer, R> onReply,
       Consumer<Set<Integer>> onDone) {
     Poll<R> poll = new Poll<>(request, timeoutMillis, onReply, onDone);
-    for (int partition = 1; partition <= writer.getCatalog().getPartitionCount(); partition++) {
+    for (int partition : partitions.stream().toArray()) {
       poll.remaining.add(partition);
       poll.ask(
           partition,
@@ -58,7 +60,7 @@ public final class PartitionPoller {
               leaderIdsByPartition.computeIfAbsent(partition, id -> getHostIds(id).getFirst())));
     }
     timers.repeatWhile(hedgeIntervalMillis, poll::isRunning, poll::askEveryHost);
-    timers.schedule(timeoutMillis, poll::finish);
+    timers.schedule(partitions.isEmpty() ? 0 : timeoutMillis, poll::finish);
   }
 
   private List<Integer> getHostIds(int partition) {

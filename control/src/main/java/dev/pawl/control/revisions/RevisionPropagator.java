@@ -7,25 +7,29 @@ import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.ErrorCode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Brings committed changes into force on every partition and node, during one term of the catalog's
- * leader. One round runs at a time, and covers every change before it. Rounds continue, with or
- * without a waiting request, until the catalog's {@link EnforcementRow} has nothing pending.
+ * Brings committed changes into force on their partitions and on every node, during one term of the
+ * catalog's leader. Rounds continue, with or without a waiting request, until the catalog's {@link
+ * EnforcementRow} has nothing pending. A request waits only for the partitions that concern it.
  */
 public final class RevisionPropagator {
   private static final long RETRY_INTERVAL_MILLIS = 5_000;
 
-  private record Waiter(long version, Responder responder, Runnable onEnforced) {}
+  private record NodeWait(long version, Consumer<Set<Integer>> onDone) {}
 
   private final CatalogWriter writer;
   private final RevisionBarrier partitions;
   private final NodeBarrier nodes;
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final List<Responder> responders = new ArrayList<>();
+  private final List<NodeWait> nodeWaits = new ArrayList<>();
+  private boolean isAskingNodes;
   private boolean isRoundRunning;
 
   public RevisionPropagator(
@@ -39,19 +43,39 @@ public final class RevisionPropagator {
   /**
    * Runs {@code onEnforced} once the committed {@code version} is in force. If a round ends without
    * that, the request fails with {@link ErrorCode#OUTCOME_UNKNOWN} instead.
+   *
+   * @param scope the partitions that could contradict the answer, or null if any could
    */
-  public void await(long version, Responder responder, Runnable onEnforced) {
-    if (version <= writer.getCatalog().getEnforcement().enforcedVersion()) {
+  public void await(
+      long version, @Nullable BitSet scope, Responder responder, Runnable onEnforced) {
+    Catalog catalog = writer.getCatalog();
+    if (version <= catalog.getEnforcement().enforcedVersion()) {
       onEnforced.run();
-    } else {
-      waiters.add(new Waiter(version, responder, onEnforced));
-      startRound();
+      return;
     }
+    BitSet asked = catalog.getPendingPartitions();
+    if (scope != null) {
+      asked.and(scope);
+    }
+    responders.add(responder);
+    startRound();
+    awaitCatalog(
+        catalog,
+        asked,
+        lags -> {
+          responders.remove(responder);
+          if (lags.isEmpty()) {
+            onEnforced.run();
+          } else {
+            fail(responder, String.join("; ", lags));
+          }
+        });
   }
 
   /** Answers every request that is still waiting, when the term has ended. */
   public void close() {
-    removeWaiters(Long.MAX_VALUE, waiter -> fail(waiter, "the catalog's leader changed"));
+    responders.forEach(responder -> fail(responder, "the catalog's leader changed"));
+    responders.clear();
   }
 
   private void startRound() {
@@ -60,55 +84,73 @@ public final class RevisionPropagator {
       return;
     }
     isRoundRunning = true;
-    Round round = new Round(catalog.getVersion());
-    writer.afterCommit(
-        () -> {
-          partitions.await(
-              catalog.getRevision(), ids -> round.onBarrierDone(ids, RevisionBarrier::describeLag));
-          nodes.await(
-              catalog.getVersion(), ids -> round.onBarrierDone(ids, NodeBarrier::describeLag));
+    awaitCatalog(
+        catalog,
+        catalog.getPendingPartitions(),
+        lags -> {
+          isRoundRunning = false;
+          if (lags.isEmpty()) {
+            EnforcementRow row =
+                writer.getCatalog().getEnforcement().withEnforcedVersion(catalog.getVersion());
+            writer.update(transaction -> transaction.put(row));
+            if (row.isPending()) {
+              startRound();
+            }
+          }
         });
   }
 
-  private void finishRound(long version, List<String> lags) {
-    isRoundRunning = false;
-    if (lags.isEmpty()) {
-      long requiredVersion = writer.getCatalog().getEnforcement().requiredVersion();
-      writer.update(transaction -> transaction.put(new EnforcementRow(requiredVersion, version)));
-      removeWaiters(version, waiter -> waiter.onEnforced().run());
-    } else {
-      String reason = String.join("; ", lags);
-      removeWaiters(version, waiter -> fail(waiter, reason));
+  /** Passes {@code onDone} a description of the nodes and partitions that stay behind. */
+  private void awaitCatalog(Catalog catalog, BitSet asked, Consumer<List<String>> onDone) {
+    Barriers barriers = new Barriers(onDone);
+    writer.afterCommit(
+        () -> {
+          partitions.await(
+              catalog.getRevision(),
+              asked,
+              ids -> barriers.onBarrierDone(ids, RevisionBarrier::describeLag));
+          nodeWaits.add(
+              new NodeWait(
+                  catalog.getVersion(),
+                  ids -> barriers.onBarrierDone(ids, NodeBarrier::describeLag)));
+          askNodes();
+        });
+  }
+
+  /** One attempt runs at a time, and serves every wait for its version or an earlier one. */
+  private void askNodes() {
+    if (isAskingNodes || nodeWaits.isEmpty()) {
+      return;
     }
-    if (!waiters.isEmpty()) {
-      startRound();
-    }
+    isAskingNodes = true;
+    long version = nodeWaits.stream().mapToLong(NodeWait::version).max().orElseThrow();
+    nodes.await(
+        version,
+        laggingIds -> {
+          List<NodeWait> served =
+              nodeWaits.stream().filter(wait -> wait.version() <= version).toList();
+          nodeWaits.removeIf(wait -> wait.version() <= version);
+          served.forEach(wait -> wait.onDone().accept(laggingIds));
+          isAskingNodes = false;
+          askNodes();
+        });
   }
 
-  private void removeWaiters(long throughVersion, Consumer<Waiter> action) {
-    List<Waiter> removed =
-        waiters.stream().filter(waiter -> waiter.version() <= throughVersion).toList();
-    waiters.removeIf(waiter -> waiter.version() <= throughVersion);
-    removed.forEach(action);
+  private static void fail(Responder responder, String reason) {
+    responder.fail(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "this change, or an earlier one, is committed but not yet in force everywhere, and the"
+            + " cluster finishes it by itself: "
+            + reason);
   }
 
-  private static void fail(Waiter waiter, String reason) {
-    waiter
-        .responder()
-        .fail(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "this change, or an earlier one, is committed but not yet in force everywhere, and the"
-                + " cluster finishes it by itself: "
-                + reason);
-  }
-
-  private final class Round {
-    private final long version;
+  private static final class Barriers {
+    private final Consumer<List<String>> onDone;
     private final List<String> lags = new ArrayList<>();
     private int remainingBarrierCount = 2;
 
-    Round(long version) {
-      this.version = version;
+    Barriers(Consumer<List<String>> onDone) {
+      this.onDone = onDone;
     }
 
     void onBarrierDone(Set<Integer> laggingIds, Function<Set<Integer>, String> describeLag) {
@@ -116,7 +158,7 @@ public final class RevisionPropagator {
         lags.add(describeLag.apply(laggingIds));
       }
       if (--remainingBarrierCount == 0) {
-        finishRound(version, lags);
+        onDone.accept(lags);
       }
     }
   }

@@ -6,20 +6,23 @@ import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
- * The two-phase change of a stream's modules, on the catalog's leader. One round runs at a time,
- * and serves every request that arrived during the round before it:
+ * The two-phase change of a stream's modules, on the catalog's leader. A stream has one round at a
+ * time, which serves every request that arrived during the round before it:
  *
  * <ol>
- *   <li>Commit a revision in which the streams are held.
- *   <li>Wait until every partition has logged that revision, and then for the checks that changes
- *       need.
- *   <li>Commit the changes, or drop them after a timeout, and release the streams.
+ *   <li>Commit a revision in which the stream is held.
+ *   <li>Wait until each of its partitions has logged that revision, and then for the checks that
+ *       changes need.
+ *   <li>Commit the changes, or drop them after a timeout, and release the stream.
  * </ol>
  *
  * <p>The changes are only in this leader's memory, so the next leader aborts by releasing.
@@ -30,19 +33,32 @@ public final class RevisionRounds {
     void start(Consumer<Runnable> onChecked);
   }
 
-  private record HeldChange(int streamId, Consumer<Failure> onFailure, Check check) {}
+  private record HeldChange(Consumer<Failure> onFailure, Check check) {}
 
   private final CatalogWriter writer;
   private final RevisionBarrier barrier;
-  private List<HeldChange> next = new ArrayList<>();
-  private @Nullable List<HeldChange> running;
+
+  /** A stream's unanswered changes. */
+  private static final class Rounds {
+    List<HeldChange> running = List.of();
+    List<HeldChange> next = new ArrayList<>();
+  }
+
+  private final Map<Integer, Rounds> roundsByStreamId = new LinkedHashMap<>();
+
+  // The holds and releases that arrive during a commit share the next one, and its revision.
+  private final Map<Integer, Boolean> unwrittenHolds = new LinkedHashMap<>();
+  private final List<LongConsumer> holdListeners = new ArrayList<>();
+  private boolean isCommitting;
 
   public RevisionRounds(CatalogWriter writer, RevisionBarrier barrier) {
     this.writer = writer;
     this.barrier = barrier;
-    setHold(
-        writer.getCatalog().getStreams().stream().map(stream -> stream.definition().id()).toList(),
-        false);
+    writer
+        .getCatalog()
+        .getStreams()
+        .forEach(stream -> unwrittenHolds.put(stream.definition().id(), false));
+    proposeHolds();
   }
 
   /** Runs {@code onHeld} while no partition can work on the stream, or else {@code onFailure}. */
@@ -52,31 +68,41 @@ public final class RevisionRounds {
 
   /** Like {@link #changeWhileHeld}, for a change that first reads the held stream. */
   public void checkWhileHeld(int streamId, Consumer<Failure> onFailure, Check check) {
-    next.add(new HeldChange(streamId, onFailure, check));
-    startRound();
+    boolean isIdle = !roundsByStreamId.containsKey(streamId);
+    Rounds rounds = roundsByStreamId.computeIfAbsent(streamId, _ -> new Rounds());
+    rounds.next.add(new HeldChange(onFailure, check));
+    if (isIdle) {
+      startRound(streamId, rounds);
+    }
   }
 
   /** Answers every request that is still waiting, when the term has ended. */
   public void close() {
-    if (running != null) {
-      next.addAll(running);
-    }
-    next.forEach(change -> change.onFailure().accept(CatalogWriter.NOT_LEADER));
+    roundsByStreamId.values().stream()
+        .flatMap(rounds -> Stream.concat(rounds.next.stream(), rounds.running.stream()))
+        .toList()
+        .forEach(change -> change.onFailure().accept(CatalogWriter.NOT_LEADER));
   }
 
-  private void startRound() {
-    if (running != null || next.isEmpty()) {
+  private void startRound(int streamId, Rounds rounds) {
+    if (rounds.next.isEmpty()) {
+      roundsByStreamId.remove(streamId);
       return;
     }
-    List<HeldChange> round = next;
-    running = round;
-    next = new ArrayList<>();
-    setHold(getStreamIds(round), true);
-    long revision = writer.getCatalog().getRevision();
-    writer.afterCommit(() -> barrier.await(revision, lagging -> decideRound(round, lagging)));
+    rounds.running = rounds.next;
+    rounds.next = new ArrayList<>();
+    setHold(
+        streamId,
+        true,
+        revision ->
+            barrier.await(
+                revision,
+                writer.getCatalog().getStreamPartitions(streamId),
+                lagging -> decideRound(streamId, rounds, lagging)));
   }
 
-  private void decideRound(List<HeldChange> round, Set<Integer> laggingPartitions) {
+  private void decideRound(int streamId, Rounds rounds, Set<Integer> laggingPartitions) {
+    List<HeldChange> round = rounds.running;
     if (laggingPartitions.isEmpty()) {
       List<Runnable> decisions = new ArrayList<>();
       Consumer<Runnable> onChecked =
@@ -84,33 +110,54 @@ public final class RevisionRounds {
             decisions.add(decision);
             if (decisions.size() == round.size()) {
               decisions.forEach(Runnable::run);
-              finishRound(round);
+              finishRound(streamId, rounds);
             }
           };
       round.forEach(change -> change.check().start(onChecked));
     } else {
       Failure failure = createLagFailure(laggingPartitions);
       round.forEach(change -> change.onFailure().accept(failure));
-      finishRound(round);
+      finishRound(streamId, rounds);
     }
   }
 
-  private void finishRound(List<HeldChange> round) {
-    setHold(getStreamIds(round), false);
+  private void finishRound(int streamId, Rounds rounds) {
+
+    rounds.running = List.of();
     // The next round waits for the release to commit, so that partitions see it.
-    running = List.of();
+    setHold(streamId, false, _ -> startRound(streamId, rounds));
+  }
+
+  /** Passes {@code onCommitted} a revision that has the change. */
+  private void setHold(int streamId, boolean isHeld, LongConsumer onCommitted) {
+    unwrittenHolds.put(streamId, isHeld);
+    holdListeners.add(onCommitted);
+    commitHolds();
+  }
+
+  private void commitHolds() {
+    if (isCommitting || holdListeners.isEmpty()) {
+      return;
+    }
+    isCommitting = true;
+    List<LongConsumer> listeners = List.copyOf(holdListeners);
+    holdListeners.clear();
+    proposeHolds();
+    long revision = writer.getCatalog().getRevision();
     writer.afterCommit(
         () -> {
-          running = null;
-          startRound();
+          listeners.forEach(listener -> listener.accept(revision));
+          isCommitting = false;
+          commitHolds();
         });
   }
 
   /** Uses as many transactions as the size of the streams' rows requires. */
-  private void setHold(List<Integer> streamIds, boolean isHeld) {
+  private void proposeHolds() {
     Transaction transaction = new Transaction(writer.getCatalog());
-    for (int streamId : streamIds) {
-      StreamRow stream = transaction.getCatalog().findStreamRow(streamId);
+    for (Map.Entry<Integer, Boolean> hold : unwrittenHolds.entrySet()) {
+      boolean isHeld = hold.getValue();
+      StreamRow stream = transaction.getCatalog().findStreamRow(hold.getKey());
       if (stream != null && stream.definition().isHeld() != isHeld) {
         transaction.put(stream.withHold(isHeld));
       }
@@ -119,6 +166,7 @@ public final class RevisionRounds {
         transaction = new Transaction(writer.getCatalog());
       }
     }
+    unwrittenHolds.clear();
     writer.propose(transaction);
   }
 
@@ -126,9 +174,5 @@ public final class RevisionRounds {
     return Failure.of(
         ErrorCode.UNAVAILABLE,
         "nothing was changed: " + RevisionBarrier.describeLag(laggingPartitions));
-  }
-
-  private static List<Integer> getStreamIds(List<HeldChange> round) {
-    return round.stream().map(HeldChange::streamId).toList();
   }
 }

@@ -146,7 +146,7 @@ public final class CatalogService {
     this.nodeProbe = nodeProbe;
     preloader = new ModulePreloader(writer, peers);
     PartitionPoller poller = new PartitionPoller(writer, timers, peers);
-    RevisionBarrier barrier = new RevisionBarrier(poller);
+    RevisionBarrier barrier = new RevisionBarrier(writer, timers, poller);
     rounds = new RevisionRounds(writer, barrier);
     revisionPropagator =
         new RevisionPropagator(writer, timers, barrier, new NodeBarrier(writer, timers, peers));

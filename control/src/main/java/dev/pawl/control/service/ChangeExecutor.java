@@ -1,10 +1,10 @@
 package dev.pawl.control.service;
 
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.RecentChanges;
 import dev.pawl.control.catalog.Row.ChangeRow;
-import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.revisions.RevisionPropagator;
 import dev.pawl.control.rpc.Responder;
@@ -21,7 +21,9 @@ import dev.pawl.protocol.frames.RecordCodec;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each change to the catalog once, on the control loop. The result, a refusal included,
@@ -53,7 +55,7 @@ final class ChangeExecutor {
     RecentChanges recent = writer.getCatalog().getRecentChanges();
     ChangeRow decided = recent.find(attempt.changeId());
     if (decided != null) {
-      answer(responder, decided);
+      answer(responder, decided, null);
     } else if (recent.mayHaveForgotten(attempt.changeId()) || isOfSibling(attempt.changeId())) {
       responder.fail(Failure.ofExpiredChange());
     } else {
@@ -73,7 +75,7 @@ final class ChangeExecutor {
     decide(attempt, command, false);
   }
 
-  /** Like {@link #execute}, for a change to a stream that every partition holds. */
+  /** Like {@link #execute}, for a change to a stream that all of its partitions hold. */
   void executeWhileHeld(Attempt attempt, Function<Transaction, Record> command) {
     decide(attempt, command, true);
   }
@@ -86,14 +88,14 @@ final class ChangeExecutor {
     Transaction transaction = new Transaction(writer.getCatalog());
     // The object may be missing because of a removal that is not in force yet.
     long awaitedVersion =
-        failure.code() == ErrorCode.NOT_FOUND
-            ? requireEnforcement(transaction, attempt.request())
-            : 0;
+        failure.code() == ErrorCode.NOT_FOUND ? getEarlierVersion(attempt.request()) : 0;
     if (isUnmetered) {
       // Otherwise one tenant could fill the log and displace everyone's results.
       writer.answerAfterConfirmation(
           responder,
-          () -> revisionPropagator.await(awaitedVersion, responder, () -> responder.fail(failure)));
+          () ->
+              revisionPropagator.await(
+                  awaitedVersion, null, responder, () -> responder.fail(failure)));
       return;
     }
     ChangeRow row =
@@ -103,7 +105,7 @@ final class ChangeExecutor {
             .remember(
                 transaction, attempt.changeId(), Bytes.EMPTY, failure.asFinal(), awaitedVersion, 0);
     writer.propose(transaction);
-    answer(responder, row);
+    answer(responder, row, null);
   }
 
   private void decide(Attempt attempt, Function<Transaction, Record> command, boolean isHeld) {
@@ -130,7 +132,12 @@ final class ChangeExecutor {
       refuse(attempt, e.toFailure());
       return;
     }
-    long awaitedVersion = isHeld ? 0 : requireEnforcement(transaction, attempt.request());
+    long awaitedVersion = isHeld ? 0 : getEarlierVersion(attempt.request());
+    BitSet scope = findTenantPartitions(transaction.getCatalog(), attempt.request());
+    if (!isHeld && transaction.needsEnforcement()) {
+      awaitedVersion = transaction.getVersion();
+      scope = transaction.requireEnforcement();
+    }
     ChangeRow row =
         writer
             .getCatalog()
@@ -143,7 +150,7 @@ final class ChangeExecutor {
                 awaitedVersion,
                 versionedModuleId);
     writer.propose(transaction);
-    answer(attempt.responder(), row);
+    answer(attempt.responder(), row, scope);
   }
 
   /** Returns the id of the existing module to which {@code request} adds a version, or 0. */
@@ -169,22 +176,32 @@ final class ChangeExecutor {
         || request instanceof CatalogRequest.FinishRestore;
   }
 
-  private void answer(Responder responder, ChangeRow row) {
+  /** See {@link RevisionPropagator#await} for {@code scope}. */
+  private void answer(Responder responder, ChangeRow row, @Nullable BitSet scope) {
     Failure failure = row.failure();
     Runnable send =
         failure == null ? () -> responder.replyEncoded(row.reply()) : () -> responder.fail(failure);
     writer.answerAfterCommit(
-        responder, () -> revisionPropagator.await(row.awaitedVersion(), responder, send));
+        responder, () -> revisionPropagator.await(row.awaitedVersion(), scope, responder, send));
   }
 
-  /** Returns the version that must be in force before {@code request} is answered, or 0. */
-  private static long requireEnforcement(Transaction transaction, CatalogRequest<?> request) {
-    EnforcementRow enforcement = transaction.getCatalog().getEnforcement();
-    if (transaction.needsEnforcement()) {
-      transaction.put(new EnforcementRow(transaction.getVersion(), enforcement.enforcedVersion()));
-      return transaction.getVersion();
-    }
-    return request.getOperation().awaitsEarlierChanges() ? enforcement.requiredVersion() : 0;
+  /** Returns the earlier version that must be in force before {@code request} is answered, or 0. */
+  private long getEarlierVersion(CatalogRequest<?> request) {
+    return request.getOperation().awaitsEarlierChanges()
+        ? writer.getCatalog().getEnforcement().requiredVersion()
+        : 0;
+  }
+
+  /** Returns where an earlier change could contradict a request about one stream, or else null. */
+  private static @Nullable BitSet findTenantPartitions(Catalog catalog, CatalogRequest<?> request) {
+    StreamDefinition stream =
+        switch (request) {
+          case CatalogRequest.StreamChange change ->
+              catalog.findStream(change.tenant(), change.stream());
+          case CatalogRequest.CreateSubscription create -> catalog.findStream(create.streamId());
+          default -> null;
+        };
+    return stream == null ? null : catalog.getTenantPartitions(stream.tenantId());
   }
 
   private static void requireWithinBound(Transaction transaction) {

@@ -74,6 +74,7 @@ final class CheckedDeploys {
       }
       List<VersionUsage> usages = new ArrayList<>();
       poller.poll(
+          writer.getCatalog().getStreamPartitions(streamId),
           new GetModuleUsage(List.of(new ModuleId(streamId, module.id()))),
           RevisionBarrier.HEDGE_INTERVAL_MILLIS,
           RevisionBarrier.TIMEOUT_MILLIS,

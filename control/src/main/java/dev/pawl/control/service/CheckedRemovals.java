@@ -127,6 +127,9 @@ final class CheckedRemovals {
           return result;
         };
     poller.poll(
+        query.streamId() == PartitionRequest.ALL_STREAMS
+            ? writer.getCatalog().getPartitions()
+            : writer.getCatalog().getStreamPartitions(query.streamId()),
         query,
         RevisionBarrier.HEDGE_INTERVAL_MILLIS,
         RevisionBarrier.TIMEOUT_MILLIS,

@@ -78,6 +78,7 @@ final class LossChecker {
       writer.afterCommit(
           () ->
               poller.poll(
+                  catalog.getPartitions(),
                   new CheckLosses(catalog.getRevision()),
                   RevisionBarrier.HEDGE_INTERVAL_MILLIS,
                   RevisionBarrier.TIMEOUT_MILLIS,

@@ -117,6 +117,9 @@ final class ModuleCommands {
     int percent = requireNonNullElse(request.percent(), Rollout.FULL_PERCENT);
     RolloutRules.requireValidPercent(percent);
     StreamRow stream = catalog.findStreamRow(request.tenant(), request.stream());
+    if (stream != null) {
+      requireSliceCount(stream.definition(), request.sliceCount());
+    }
     ModuleDefinition previous =
         stream == null || request.resetState() ? null : findModule(stream, request.module());
     if (previous != null
@@ -130,6 +133,16 @@ final class ModuleCommands {
     return percent == Rollout.FULL_PERCENT || !deployment.isChanged()
         ? deployment
         : startRollout(request, deployment.module().versions(), percent);
+  }
+
+  private void requireSliceCount(StreamDefinition stream, @Nullable Integer expectedCount) {
+    int count = catalog.getPartitioner().getSlices(stream).countSlices();
+    if (expectedCount != null && expectedCount != count) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "slices is %d, but stream %s/%s exists and has %d; only the deploy that creates a stream chooses its slices"
+              .formatted(expectedCount, stream.tenant(), stream.name(), count));
+    }
   }
 
   /** Limits the last of {@code versions}, which this transaction has added, to a share of keys. */
@@ -225,7 +238,11 @@ final class ModuleCommands {
     TenantRow tenant = authorize(target);
     StreamRow stream = catalog.findStreamRow(target.tenant(), target.stream());
     if (stream == null) {
-      stream = createStream(tenant, target.stream());
+      stream =
+          createStream(
+              tenant,
+              target.stream(),
+              target instanceof DeployModule deploy ? deploy.sliceCount() : null);
     }
     ModuleDefinition previous = findModule(stream, target.module());
     if (previous != null && !resetState && VersionRules.isCurrent(previous, valid.code())) {
@@ -387,7 +404,7 @@ final class ModuleCommands {
             .toList());
   }
 
-  private StreamRow createStream(TenantRow tenant, String name) {
+  private StreamRow createStream(TenantRow tenant, String name, @Nullable Integer sliceCount) {
     Checks.requireRoom(
         catalog.getStreams(tenant).size(), MAX_STREAMS_PER_TENANT, "streams per tenant");
     List<Subscription> subscriptions =
@@ -396,13 +413,15 @@ final class ModuleCommands {
             : List.of(new Subscription(transaction.allocateObjectId(), Subscription.DEFAULT_NAME));
     return new StreamRow(
         new StreamDefinition(
-            transaction.allocateStreamId(),
-            tenant.id(),
-            tenant.name(),
-            name,
-            false,
-            List.of(),
-            subscriptions));
+                transaction.allocateStreamId(),
+                tenant.id(),
+                tenant.name(),
+                name,
+                false,
+                List.of(),
+                subscriptions)
+            .withSlices(
+                catalog.planSlices(requireNonNullElse(sliceCount, catalog.getPartitionCount()))));
   }
 
   /**

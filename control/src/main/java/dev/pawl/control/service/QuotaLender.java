@@ -61,6 +61,7 @@ final class QuotaLender {
         new ExchangeQuotaUse(round++, List.copyOf(totalsByKey.values()), keys);
     totalsByKey.clear();
     poller.poll(
+        writer.getCatalog().getPartitions(),
         request,
         HEDGE_INTERVAL_MILLIS,
         RevisionBarrier.TIMEOUT_MILLIS,
@@ -74,11 +75,16 @@ final class QuotaLender {
     isUrgent |= report.isUrgent();
   }
 
-  /** A silent partition may have used any part of a quota, so nothing more is lent. */
+  /**
+   * A silent partition may have used any part of its tenants' quotas, so they borrow nothing more.
+   */
   private void finishRound(Set<Integer> silentPartitions) {
-    if (!silentPartitions.isEmpty()) {
-      totalsByKey.clear();
-    }
+    totalsByKey
+        .keySet()
+        .removeIf(
+            key ->
+                silentPartitions.stream()
+                    .anyMatch(writer.getCatalog().getTenantPartitions(key.tenantId())::get));
     scheduleRound();
   }
 }

@@ -20,6 +20,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.time.Clock;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,18 +96,25 @@ final class RolloutMonitor {
     }
     polled.forEach(rollout -> rolloutsByModuleId.putLast(rollout.module.moduleId(), rollout));
     isPolling = true;
+    BitSet partitions = new BitSet();
+    polled.forEach(rollout -> partitions.or(getPartitions(rollout)));
     poller.poll(
+        partitions,
         new GetModuleUsage(polled.stream().map(rollout -> rollout.module).toList()),
         HEDGE_INTERVAL_MILLIS,
         POLL_TIMEOUT_MILLIS,
         this::onReply,
         silentPartitions -> {
           isPolling = false;
-          // A stop needs every partition. Without one, it would only hold the stream in the others.
-          if (silentPartitions.isEmpty()) {
-            polled.forEach(this::stopIfUnhealthy);
-          }
+          // Without one of its partitions, a stop would only hold the stream in the others.
+          polled.stream()
+              .filter(rollout -> silentPartitions.stream().noneMatch(getPartitions(rollout)::get))
+              .forEach(this::stopIfUnhealthy);
         });
+  }
+
+  private BitSet getPartitions(MonitoredRollout rollout) {
+    return writer.getCatalog().getStreamPartitions(rollout.module.streamId());
   }
 
   private void scanCatalog() {

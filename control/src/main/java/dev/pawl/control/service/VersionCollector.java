@@ -12,6 +12,7 @@ import dev.pawl.protocol.PartitionRequest.VersionsInUse;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,11 +62,14 @@ final class VersionCollector {
     private final CollectionSchedule.Job job;
     private final ModuleDefinition module;
     private final Set<Integer> usedNumbers = new HashSet<>();
-    private int partition = 1;
+    private final BitSet partitions;
+    private int partition;
 
     Collection(CollectionSchedule.Job job) {
       this.job = job;
       module = job.module();
+      partitions = writer.getCatalog().getStreamPartitions(job.streamId());
+      partition = partitions.nextSetBit(0);
     }
 
     /** Tries the partition's hosts in turn, since only its leader answers. */
@@ -101,7 +105,8 @@ final class VersionCollector {
         return;
       }
       usedNumbers.addAll(reply.numbers());
-      if (partition++ < writer.getCatalog().getPartitionCount()) {
+      partition = partitions.nextSetBit(partition + 1);
+      if (partition > 0) {
         askPartition(Bytes.EMPTY, 0);
       } else {
         schedule.finishJob(job);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.NodeRow;
@@ -394,9 +393,7 @@ class CommandsTest {
   private void setClusterVersion(int version) {
     Transaction transaction = new Transaction(catalog);
     transaction.put(new ClusterRow(1, new Partitioner(1, 2, 1), 1, 0, version));
-    for (int groupId = 0; groupId <= 1; groupId++) {
-      transaction.put(new Assignment(groupId, 1, List.of(1), List.of(1), 1, List.of()));
-    }
+
     catalog = catalog.apply(transaction.finish());
   }
 

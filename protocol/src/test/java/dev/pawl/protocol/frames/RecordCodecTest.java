@@ -41,7 +41,8 @@ class RecordCodecTest {
   @Test
   void replyTypeFollowsFromRequest() {
     Routing routing =
-        new Routing(1, new Partitioner(2, 3, 1), List.of(), List.of(List.of(1, 2), List.of()), 4);
+        new Routing(
+            1, new Partitioner(2, 3, 1), List.of(), List.of(List.of(1, 2), List.of()), 4, 5);
     assertThat(Frames.decodeReply(Frames.encodeReply(1, 2, routing), new NodeRequest.GetRouting()))
         .isEqualTo(routing);
   }

@@ -265,6 +265,7 @@ final class Api {
                     bindAdmin(CatalogEndpoints::deployModule),
                     "reset_state",
                     "percent",
+                    "slices",
                     "warm_up",
                     "change_id")
                 .withInputs(BODY)
@@ -308,6 +309,8 @@ final class Api {
                 bindAdmin(CatalogEndpoints::removeStream),
                 "discard_forwarded",
                 "change_id"),
+            Route.of(
+                "GET", STREAM + "/slices", bindAdmin(CatalogEndpoints::listSlices, PAGE_BYTES)),
             Route.of(
                 "GET",
                 MODULE + "/versions",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
+import dev.pawl.client.SliceStatus;
 import dev.pawl.client.WarmUp;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
@@ -106,6 +107,13 @@ final class CatalogEndpoints {
         new Row().add("streams", streams.stream().map(CatalogEndpoints::describeStream).toList()));
   }
 
+  static FullHttpResponse listSlices(Exchange exchange, Admin admin) throws IOException {
+    List<SliceStatus> slices =
+        admin.listSlices(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"));
+    return Responses.createJson(
+        new Row().add("slices", slices.stream().map(Rows::describeSlice).toList()));
+  }
+
   static FullHttpResponse removeStream(Exchange exchange, Admin admin) {
     admin.removeStream(
         exchange.getPathParameter("tenant"),
@@ -141,6 +149,10 @@ final class CatalogEndpoints {
     ModulePath path = ModulePath.of(exchange);
     boolean resetsState = exchange.getBooleanParameter("reset_state", false);
     int percent = getPositiveParameter(exchange, "percent", Rollout.FULL_PERCENT);
+    Integer sliceCount =
+        exchange.findQueryParameter("slices") == null
+            ? null
+            : getPositiveParameter(exchange, "slices", 0);
     String warmUpPayload = exchange.findQueryParameter("warm_up");
     byte[] wasm = exchange.readBody();
     if (warmUpPayload != null) {
@@ -149,7 +161,14 @@ final class CatalogEndpoints {
     return describeDeployment(
         admin.deployVersion(
             new DeployModule(
-                path.tenant(), path.stream(), path.module(), wasm, resetsState, null, percent)));
+                path.tenant(),
+                path.stream(),
+                path.module(),
+                wasm,
+                resetsState,
+                null,
+                percent,
+                sliceCount)));
   }
 
   static FullHttpResponse promoteRollout(Exchange exchange, Admin admin) throws IOException {

@@ -4,6 +4,7 @@ import dev.pawl.client.Admin;
 import dev.pawl.client.Admin.SubscriptionStatus;
 import dev.pawl.client.ModuleStats;
 import dev.pawl.client.RebuildSummary;
+import dev.pawl.client.SliceStatus;
 import dev.pawl.client.SourceStatus;
 import dev.pawl.client.SubscriptionLag;
 import dev.pawl.client.UsageRow;
@@ -21,7 +22,9 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
+import dev.pawl.protocol.values.SliceMap;
 import java.util.AbstractList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,16 @@ public final class Rows {
     Row row = new Row();
     quotas.toLimits().forEach(limit -> row.add(limit.kind().getFieldName(), limit.value()));
     return row;
+  }
+
+  public static Row describeSlice(SliceStatus status) {
+    SliceMap.Slice slice = status.slice();
+    return new Row()
+        .add("id", slice.id())
+        .add("partition", slice.partition())
+        .add("first_hash", HexFormat.of().toHexDigits(slice.getFirstHash()))
+        .add("last_hash", HexFormat.of().toHexDigits(slice.getLastHash()))
+        .add("instance_count", status.instanceCount());
   }
 
   public static Row describeToken(Token token) {

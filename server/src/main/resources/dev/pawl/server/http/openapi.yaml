@@ -561,6 +561,7 @@ paths:
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result. With it, the module must exist." }
         - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
         - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 100 }, description: "Below 100, starts a rollout to this share of the keys." }
+        - { name: slices, in: query, schema: { type: integer, minimum: 1 }, description: "The number of partitions of a new stream; by default all. An existing stream must have it." }
         - { name: warm_up, in: query, schema: { type: string }, description: "The payload of a message that runs before the module's image is taken, with no effect." }
       requestBody:
         required: true
@@ -634,6 +635,35 @@ paths:
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/slices:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listSlices
+      x-commands: [stream slices]
+      summary: Lists a stream's ranges of keys, with their partitions.
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [slices]
+                properties:
+                  slices:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, partition, first_hash, last_hash, instance_count]
+                      properties:
+                        id: { type: integer }
+                        partition: { type: integer }
+                        first_hash: { type: string, description: "In hexadecimal, as is last_hash." }
+                        last_hash: { type: string }
+                        instance_count: { type: [integer, "null"], description: "Null if the partition does not answer." }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/promote:
     parameters:

@@ -128,8 +128,8 @@ class CatalogServiceTest {
             .findProcess(leaderId)
             .node
             .findDefinitions()
-            .getPartitioner()
-            .getPartition(streamId, "k".getBytes(UTF_8));
+            .getStreamRouting(streamId)
+            .getPartition("k");
     var state = new PartitionRequest.InstanceState("k", "{\"a\":1}".getBytes(UTF_8));
     int ownerId = cluster.waitUntilHealthy().leaderIdsByGroup().get(partition);
     var put = new PartitionRequest.PutInstances(streamId, "m", List.of(state), null);

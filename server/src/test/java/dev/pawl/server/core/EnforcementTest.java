@@ -1,7 +1,6 @@
 package dev.pawl.server.core;
 
 import static dev.pawl.server.core.TestCluster.assertFails;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.control.catalog.Catalog;
@@ -31,9 +30,9 @@ import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.ChangeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -429,12 +428,11 @@ class EnforcementTest {
   }
 
   private GetInstance createRead(int targetStreamId, int partition) {
-    Partitioner partitioner = getDefinitions(leaderId).getPartitioner();
+    StreamRouting routing = getDefinitions(leaderId).getStreamRouting(targetStreamId);
     String key =
         IntStream.iterate(0, index -> index + 1)
             .mapToObj(Integer::toString)
-            .filter(
-                text -> partitioner.getPartition(targetStreamId, text.getBytes(UTF_8)) == partition)
+            .filter(text -> routing.getPartition(text) == partition)
             .findFirst()
             .orElseThrow();
     return new GetInstance(targetStreamId, "m", key);

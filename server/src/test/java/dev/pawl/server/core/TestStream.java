@@ -1,7 +1,5 @@
 package dev.pawl.server.core;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -11,13 +9,14 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.frames.SendResults;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ final class TestStream {
 
   private final TestCluster cluster;
   private final int streamId;
-  private final Partitioner partitioner;
+  private final StreamRouting routing;
   private long sourceId = Sources.getNamedId("source");
 
   /** Creates {@code tenant} if it does not exist, and deploys {@code wat} to its stream. */
@@ -38,9 +37,10 @@ final class TestStream {
     this.cluster = cluster;
     cluster.callCatalog(new CreateTenant(tenant));
     cluster.callCatalog(new DeployModule(tenant, name, MODULE, TestCluster.compile(wat), false));
-    streamId = cluster.callCatalog(new DescribeStream(tenant, name)).id();
+    StreamDefinition stream = cluster.callCatalog(new DescribeStream(tenant, name));
+    streamId = stream.id();
     cluster.events.runFor(1_000);
-    partitioner = cluster.callNode(1, new GetRouting()).partitioner();
+    routing = StreamRouting.of(cluster.callNode(1, new GetRouting()).partitioner(), stream);
   }
 
   void setSource(String name) {
@@ -48,7 +48,7 @@ final class TestStream {
   }
 
   int getPartition(String key) {
-    return partitioner.getPartition(streamId, key.getBytes(UTF_8));
+    return routing.getPartition(key);
   }
 
   /**

@@ -506,7 +506,7 @@ class AdministrationApiTest extends HttpTestBase {
         admin.call("DELETE", "/modules/echo/instances/k", "", header), 422, "SOURCE_MISMATCH");
     try (PawlClient client = cluster.connect()) {
       int streamId = client.findStream("resetting", "gps").id();
-      int partition = client.getRouting().partitioner().getPartition(streamId, new byte[] {'k'});
+      int partition = client.getStreamRouting(streamId).getPartition(new byte[] {'k'});
       var eviction = new ChangeInstance(streamId, "echo", "k", Change.EVICT, null);
       for (int count = 0; count <= ChangeResults.MAX_COUNT; count += 64) {
         PawlClient.await(

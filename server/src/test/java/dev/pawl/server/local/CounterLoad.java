@@ -17,7 +17,6 @@ import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -155,11 +154,7 @@ final class CounterLoad {
 
   /** Resets an instance, and returns the id of the node that leads its partition. */
   int resetInstance(String key, ClusterStatus status) {
-    int partition =
-        client
-            .getRouting()
-            .partitioner()
-            .getPartition(streamId, key.getBytes(StandardCharsets.UTF_8));
+    int partition = client.getStreamRouting(streamId).getPartition(key);
     client.getAdmin().changeInstance(TENANT, stream, MODULE, key, Change.RESET, null);
     return status.leaderIdsByGroup().get(partition);
   }

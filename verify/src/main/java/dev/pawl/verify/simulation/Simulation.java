@@ -8,7 +8,6 @@ import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
@@ -45,6 +44,7 @@ import dev.pawl.verify.simulation.workload.Deployer;
 import dev.pawl.verify.simulation.workload.FinalAudit;
 import dev.pawl.verify.simulation.workload.HistoryChecker;
 import dev.pawl.verify.simulation.workload.InstanceReader;
+import dev.pawl.verify.simulation.workload.MisroutingProbe;
 import dev.pawl.verify.simulation.workload.OutputConsumer;
 import dev.pawl.verify.simulation.workload.ReplayCoverage;
 import dev.pawl.verify.simulation.workload.Source;
@@ -193,6 +193,7 @@ public final class Simulation {
       faults.injectFor(SETUP_FAULT_MILLIS);
     }
     waitUntil(() -> !operator.isChanging(), () -> "the cluster is not created");
+    callAndWait(Frames.NO_GROUP, new GetRouting());
     if (dataLossRun != null) {
       dataLossRun.run();
       return;
@@ -204,6 +205,9 @@ public final class Simulation {
       return;
     }
     Workload workload = new Workload(environment, cluster, createStreams(), history);
+    if (!scenario.hasTenantChurn()) {
+      new MisroutingProbe(workload, this::waitUntil).start();
+    }
     RefusalProbe refusalProbe = null;
     if (!scenario.hasTenantChurn() && environment.drawBoolean(0.5)) {
       refusalProbe = new RefusalProbe(workload, this::waitUntil);
@@ -253,8 +257,7 @@ public final class Simulation {
         .topology
         .getPartitions()
         .forEach(partition -> checkReplays(workload.topology, partition));
-    new ReplayCoverage(environment, cluster, workload.topology.partitioner())
-        .checkPagedReplays(workload.topology);
+    new ReplayCoverage(environment, cluster).checkPagedReplays(workload.topology);
     new SteadyLoadProbe(environment, cluster, this::waitUntil)
         .checkProgress(workload.topology.getPartitions());
     new SourceRenewalProbe(environment, cluster, this::waitUntil).checkRenewal();
@@ -264,7 +267,7 @@ public final class Simulation {
   }
 
   private void checkReplays(Topology topology, int partition) {
-    ReplayCoverage coverage = new ReplayCoverage(environment, cluster, topology.partitioner());
+    ReplayCoverage coverage = new ReplayCoverage(environment, cluster);
     topology.getInstances().stream()
         .filter(id -> topology.getPartition(id) == partition)
         .limit(REPLAYS_PER_PARTITION)
@@ -283,9 +286,11 @@ public final class Simulation {
           if (scenario.hasTightQuotas()) {
             callAndWait(Routing.CATALOG_GROUP, new SetQuotas(tenant, TIGHT_QUOTAS.toLimits()));
           }
+          Integer sliceCount = cluster.drawSliceCount();
           for (String module : modules) {
             Client client = new Client(environment, cluster);
-            Deployer deployer = new Deployer(environment, history, client, tenant, stream, module);
+            Deployer deployer =
+                new Deployer(environment, history, client, tenant, stream, module, sliceCount);
             deployers.add(deployer);
             deployer.deployNextVersion();
           }
@@ -293,9 +298,9 @@ public final class Simulation {
           int id = callAndWait(Routing.CATALOG_GROUP, new DescribeStream(tenant, stream)).id();
           streams.add(new StreamLayout(id, tenant, stream, modules));
         });
-    Partitioner partitioner = callAndWait(Frames.NO_GROUP, new GetRouting()).partitioner();
+
     List<String> keys = IntStream.range(0, scenario.keyCount()).mapToObj(i -> "key-" + i).toList();
-    return new Topology(partitioner, streams, keys);
+    return new Topology(cluster.getRoutings(), cluster.listOriginalPartitions(), streams, keys);
   }
 
   private void startClients(Workload workload) {
@@ -327,7 +332,7 @@ public final class Simulation {
   }
 
   private void addConsumers(Workload workload, int streamId, String subscription) {
-    for (int partition : workload.topology.getPartitions()) {
+    for (int partition : workload.topology.getPartitions(streamId)) {
       consumers.add(new OutputConsumer(workload, streamId, subscription, partition));
     }
   }

@@ -1,6 +1,7 @@
 package dev.pawl.verify.simulation.cluster;
 
 import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.quorum.Role;
 import dev.pawl.storage.GroupLog;
@@ -8,11 +9,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machines of one run and the network between them. Node ids start at 1. */
 public final class Cluster {
   private final Scenario scenario;
+  private final Routings routings = new Routings();
   private final Network network;
   private final DurabilityMonitor durability;
   private final CommitMonitor commits = new CommitMonitor();
@@ -39,6 +43,23 @@ public final class Cluster {
 
   public Scenario getScenario() {
     return scenario;
+  }
+
+  public Routings getRoutings() {
+    return routings;
+  }
+
+  /** Returns the partitions with which the cluster was formed. */
+  public List<Integer> listOriginalPartitions() {
+    return IntStream.rangeClosed(1, scenario.partitionCount()).boxed().toList();
+  }
+
+  /** Draws what a deploy asks of a new stream. */
+  public @Nullable Integer drawSliceCount() {
+    return ClusterFeature.LATEST_VERSION < ClusterFeature.SLICES.getVersion()
+            || environment.drawBoolean(0.3)
+        ? null
+        : environment.getRandom().nextInt(1, scenario.partitionCount() + 1);
   }
 
   public Network getNetwork() {

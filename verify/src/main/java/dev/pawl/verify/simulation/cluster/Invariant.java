@@ -68,6 +68,8 @@ public enum Invariant {
   REPLICAS_AGREE,
   /** An open of a source fences its older epochs. */
   SOURCES_FENCE,
+  /** A partition refuses the keys and the streams of which it has no slice, and only those. */
+  KEYS_STAY_IN_SLICES,
   /** The usage that quotas are enforced on equals what the partition holds. */
   USAGE_MATCHES,
   /**

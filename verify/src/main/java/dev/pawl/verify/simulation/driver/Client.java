@@ -132,7 +132,9 @@ public final class Client {
         new Exchange() {
           @Override
           public boolean onFrame(byte[] frame) {
-            onReply.accept(Frames.decodeReply(frame, request));
+            R reply = Frames.decodeReply(frame, request);
+            cluster.getRoutings().onReply(reply);
+            onReply.accept(reply);
             return true;
           }
 

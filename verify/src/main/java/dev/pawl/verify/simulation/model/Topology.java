@@ -1,21 +1,21 @@
 package dev.pawl.verify.simulation.model;
 
-import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.verify.simulation.cluster.Environment;
-import java.nio.charset.StandardCharsets;
+import dev.pawl.verify.simulation.cluster.Routings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The streams, modules and keys of one run. */
-public record Topology(Partitioner partitioner, List<StreamLayout> streams, List<String> keys) {
+public record Topology(
+    Routings routings, List<Integer> partitions, List<StreamLayout> streams, List<String> keys) {
   public static final String SECOND_SUBSCRIPTION = "second";
 
   /** A stream that the setup created. */
   public record StreamLayout(int id, String tenant, String name, List<String> modules) {}
 
   public int getPartition(int streamId, String key) {
-    return partitioner.getPartition(streamId, key.getBytes(StandardCharsets.UTF_8));
+    return routings.getPartition(streamId, key);
   }
 
   public int getPartition(InstanceId instance) {
@@ -23,7 +23,14 @@ public record Topology(Partitioner partitioner, List<StreamLayout> streams, List
   }
 
   public List<Integer> getPartitions() {
-    return IntStream.rangeClosed(1, partitioner.partitionCount()).boxed().toList();
+    return partitions;
+  }
+
+  /** Returns the partitions of a stream, or all for {@link PartitionRequest#ALL_STREAMS}. */
+  public List<Integer> getPartitions(int streamId) {
+    return streamId == PartitionRequest.ALL_STREAMS
+        ? partitions
+        : routings.listPartitions(streamId);
   }
 
   public StreamLayout getStream(int streamId) {

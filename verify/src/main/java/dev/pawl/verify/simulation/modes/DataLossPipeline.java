@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation.modes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
@@ -9,11 +8,9 @@ import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
@@ -25,6 +22,7 @@ import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Waiter;
 import dev.pawl.verify.simulation.model.GuestVersion;
@@ -52,7 +50,7 @@ final class DataLossPipeline {
   private final Client client;
   private final Waiter waiter;
   private final String tenant;
-  private final Partitioner partitioner;
+  private final Routings routings;
   private final Map<String, Integer> streamIdsByName = new HashMap<>();
   private final List<PipelineMessage> messages = new ArrayList<>();
   private final List<PipelineMessage> roots = new ArrayList<>();
@@ -68,10 +66,13 @@ final class DataLossPipeline {
     client = new Client(environment, cluster);
     call(Routing.CATALOG_GROUP, new CreateTenant(tenant));
     for (String name : PipelineHistory.STREAMS) {
-      call(Routing.CATALOG_GROUP, new DeployModule(tenant, name, PipelineRun.MODULE, GUEST, false));
+      call(
+          Routing.CATALOG_GROUP,
+          new DeployModule(tenant, name, PipelineRun.MODULE, GUEST, false)
+              .withSliceCount(cluster.drawSliceCount()));
     }
     listStreams().forEach(stream -> streamIdsByName.put(stream.name(), stream.id()));
-    partitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
+    routings = cluster.getRoutings();
     // With few messages, a loss takes the sending or the application of only one.
     maxNewIntervalMillis = environment.drawLogUniform(MAX_SEND_INTERVAL_MILLIS, 4_000);
     sendNewChains();
@@ -148,7 +149,7 @@ final class DataLossPipeline {
   private List<Integer> readAppliedIds() {
     List<Integer> ids = new ArrayList<>();
     for (String name : PipelineHistory.STREAMS) {
-      for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
+      for (int partition : routings.listPartitions(getStreamId(name))) {
         OutputPage page;
         long cursor = 0;
         do {
@@ -196,7 +197,7 @@ final class DataLossPipeline {
 
   private void send(PipelineMessage root) {
     int streamId = getStreamId(root.stream);
-    int partition = partitioner.getPartition(streamId, root.key.getBytes(UTF_8));
+    int partition = routings.getPartition(streamId, root.key);
     client.send(
         partition,
         requestId -> {

@@ -8,7 +8,6 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.SendResults;
@@ -20,7 +19,6 @@ import dev.pawl.verify.simulation.cluster.ProbeTimes;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.model.GuestInput;
 import dev.pawl.verify.simulation.model.Message;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -57,8 +55,7 @@ final class DataLossProbe {
       DataLossHistory history,
       StreamDefinition stream,
       long createdAtNanos,
-      String key,
-      Partitioner partitioner) {
+      String key) {
     this.environment = environment;
     this.history = history;
     this.stream = stream;
@@ -66,7 +63,7 @@ final class DataLossProbe {
     this.key = key;
     times = cluster.getProbeTimes();
     client = new Client(environment, cluster);
-    partition = partitioner.getPartition(stream.id(), key.getBytes(StandardCharsets.UTF_8));
+    partition = cluster.getRoutings().getPartition(stream.id(), key);
   }
 
   void start() {

@@ -5,11 +5,8 @@ import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.NodeRequest.GetRouting;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.frames.Frames;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
@@ -53,12 +50,7 @@ final class DataLossWorkload {
   }
 
   void start() {
-    client.callUntilSuccess(
-        Routing.CATALOG_GROUP,
-        new CreateTenant(TENANT),
-        _ ->
-            client.callUntilSuccess(
-                Frames.NO_GROUP, new GetRouting(), routing -> createStream(routing.partitioner())));
+    client.callUntilSuccess(Routing.CATALOG_GROUP, new CreateTenant(TENANT), _ -> createStream());
     sendMessage();
   }
 
@@ -71,7 +63,7 @@ final class DataLossWorkload {
     return probes;
   }
 
-  private void createStream(Partitioner partitioner) {
+  private void createStream() {
     if (isStopped) {
       return;
     }
@@ -79,18 +71,19 @@ final class DataLossWorkload {
     long startNanos = environment.getNowNanos();
     client.call(
         Routing.CATALOG_GROUP,
-        new DeployModule(TENANT, name, MODULE, VERSION.getWasm(), false),
+        new DeployModule(TENANT, name, MODULE, VERSION.getWasm(), false)
+            .withSliceCount(cluster.drawSliceCount()),
         _ ->
             client.call(
                 Routing.CATALOG_GROUP,
                 new DescribeStream(TENANT, name),
-                stream -> addStream(stream, startNanos, partitioner),
+                stream -> addStream(stream, startNanos),
                 failure -> onFailure(name, failure)),
         failure -> onFailure(name, failure));
-    client.scheduleWithin(MAX_CREATE_INTERVAL_MILLIS, () -> createStream(partitioner));
+    client.scheduleWithin(MAX_CREATE_INTERVAL_MILLIS, this::createStream);
   }
 
-  private void addStream(StreamDefinition stream, long startNanos, Partitioner partitioner) {
+  private void addStream(StreamDefinition stream, long startNanos) {
     environment.addTrace("created %s with id %d".formatted(stream.name(), stream.id()));
     requireNewId("stream", namesByStreamId, stream.id(), stream.name());
     requireNewId("module", namesByModuleId, stream.modules().getFirst().id(), stream.name());
@@ -99,8 +92,7 @@ final class DataLossWorkload {
     }
     for (int index = 0; index < KEY_COUNT; index++) {
       DataLossProbe probe =
-          new DataLossProbe(
-              environment, cluster, history, stream, startNanos, "key-" + index, partitioner);
+          new DataLossProbe(environment, cluster, history, stream, startNanos, "key-" + index);
       probes.add(probe);
       probe.start();
     }

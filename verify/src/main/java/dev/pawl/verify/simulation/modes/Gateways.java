@@ -1,11 +1,9 @@
 package dev.pawl.verify.simulation.modes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.MessageCursor;
@@ -16,6 +14,7 @@ import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Waiter;
 import java.util.ArrayList;
@@ -76,7 +75,7 @@ final class Gateways {
 
   private final Environment environment;
   private final PipelineHistory history;
-  private Partitioner partitioner;
+  private final Routings routings;
   private final Map<String, Integer> streamIdsByName;
   private final List<Client> clients;
   private final double gapProbability;
@@ -89,11 +88,10 @@ final class Gateways {
       Environment environment,
       Cluster cluster,
       PipelineHistory history,
-      Partitioner partitioner,
       Map<String, Integer> streamIdsByName) {
     this.environment = environment;
     this.history = history;
-    this.partitioner = partitioner;
+    routings = cluster.getRoutings();
     this.streamIdsByName = streamIdsByName;
     clients = List.of(new Client(environment, cluster), new Client(environment, cluster));
     gapProbability = environment.drawElement(List.of(0.0, 0.2, 1.0));
@@ -125,8 +123,8 @@ final class Gateways {
    * Sends every message again, to restored streams. Those that were acknowledged before their
    * backup began must be duplicates.
    */
-  void resendAll(Partitioner restored, long backupStartNanos, Waiter waiter) {
-    partitioner = restored;
+  void resendAll(long backupStartNanos, Waiter waiter) {
+
     for (Report report : reports) {
       report.isReportedAsApplied = report.acknowledgedAtNanos < backupStartNanos;
       if (!report.isReportedAsApplied) {
@@ -202,7 +200,7 @@ final class Gateways {
       this.client = client;
       this.report = report;
       streamId = requireNonNull(streamIdsByName.get(report.message.stream));
-      partition = partitioner.getPartition(streamId, report.message.key.getBytes(UTF_8));
+      partition = routings.getPartition(streamId, report.message.key);
     }
 
     void send() {

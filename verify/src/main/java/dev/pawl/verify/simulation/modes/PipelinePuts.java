@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation.modes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
@@ -9,12 +8,12 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Waiter;
 import java.util.List;
@@ -33,7 +32,7 @@ final class PipelinePuts {
   private final Environment environment;
   private final Client client;
   private final PipelineHistory history;
-  private final Partitioner partitioner;
+  private final Routings routings;
   private final Map<String, Integer> streamIdsByName;
   private int lastCount;
   private boolean isStopped;
@@ -43,11 +42,10 @@ final class PipelinePuts {
       Environment environment,
       Cluster cluster,
       PipelineHistory history,
-      Partitioner partitioner,
       Map<String, Integer> streamIdsByName) {
     this.environment = environment;
     this.history = history;
-    this.partitioner = partitioner;
+    routings = cluster.getRoutings();
     this.streamIdsByName = streamIdsByName;
     client = new Client(environment, cluster);
   }
@@ -75,7 +73,7 @@ final class PipelinePuts {
     int streamId = requireNonNull(streamIdsByName.get(stream));
     isPending = true;
     client.callUntilSuccess(
-        partitioner.getPartition(streamId, key.getBytes(UTF_8)),
+        routings.getPartition(streamId, key),
         new PutInstances(streamId, PipelineRun.MODULE, List.of(state), null),
         _ -> finishPut());
   }
@@ -84,7 +82,7 @@ final class PipelinePuts {
     int streamId =
         requireNonNull(streamIdsByName.get(environment.drawElement(PipelineHistory.STREAMS)));
     String key = history.drawKey();
-    int partition = partitioner.getPartition(streamId, key.getBytes(UTF_8));
+    int partition = routings.getPartition(streamId, key);
     GetInstance read = new GetInstance(streamId, PipelineRun.MODULE, key);
     if (!isStopped) {
       isPending = true;
@@ -127,7 +125,7 @@ final class PipelinePuts {
    */
   byte[] readFinalState(PipelineMessage message, Waiter waiter) {
     int streamId = requireNonNull(streamIdsByName.get(message.stream));
-    int partition = partitioner.getPartition(streamId, message.key.getBytes(UTF_8));
+    int partition = routings.getPartition(streamId, message.key);
     GetInstance request = new GetInstance(streamId, PipelineRun.MODULE, message.key);
     byte[] state = client.callAndWait(partition, request, waiter).state();
     int count = Bytes.getInt(state, 0);

@@ -1,18 +1,17 @@
 package dev.pawl.verify.simulation.modes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Waiter;
 import dev.pawl.verify.simulation.workload.RebuildCall;
@@ -33,7 +32,7 @@ final class PipelineRebuilds {
   private final Cluster cluster;
   private final Client client;
   private final PipelineHistory history;
-  private final Partitioner partitioner;
+  private final Routings routings;
   private final Map<String, Integer> streamIdsByName;
   private final Set<String> reconfiguredInstanceNames = new HashSet<>();
   private boolean isStopped;
@@ -43,12 +42,11 @@ final class PipelineRebuilds {
       Environment environment,
       Cluster cluster,
       PipelineHistory history,
-      Partitioner partitioner,
       Map<String, Integer> streamIdsByName) {
     this.environment = environment;
     this.cluster = cluster;
     this.history = history;
-    this.partitioner = partitioner;
+    routings = cluster.getRoutings();
     this.streamIdsByName = streamIdsByName;
     client = new Client(environment, cluster);
   }
@@ -78,7 +76,7 @@ final class PipelineRebuilds {
     }
     int streamId = requireNonNull(streamIdsByName.get(stream));
     String key = history.drawKey();
-    int partition = partitioner.getPartition(streamId, key.getBytes(UTF_8));
+    int partition = routings.getPartition(streamId, key);
     new RebuildCall(
             cluster, client, partition, rebuilt -> checkResult(stream, rebuilt), this::scheduleNext)
         .requestPages(

@@ -8,14 +8,11 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
-import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.frames.Frames;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.driver.Client;
@@ -34,7 +31,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,23 +114,22 @@ public final class PipelineRun {
     if (erasures != null) {
       erasures.start();
     }
-    Partitioner firstPartitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
+
     SkippingProducer skipping =
-        hasRestore ? null : new SkippingProducer(environment, cluster, firstPartitioner, waiter);
+        hasRestore ? null : new SkippingProducer(environment, cluster, waiter);
     if (skipping != null) {
       skipping.openSource();
     }
-    Gateways senders =
-        new Gateways(environment, cluster, history, firstPartitioner, streamIdsByName);
+    Gateways senders = new Gateways(environment, cluster, history, streamIdsByName);
     gateways = senders;
     long durationMillis = cluster.getScenario().durationMillis();
     sendBursts(senders, environment.drawLogUniform(durationMillis / 200, durationMillis / 20));
-    Partitioner partitioner =
-        hasRestore ? replaceByBackup(senders, durationMillis) : firstPartitioner;
-    PipelinePuts puts =
-        new PipelinePuts(environment, cluster, history, partitioner, streamIdsByName);
+    if (hasRestore) {
+      replaceByBackup(senders, durationMillis);
+    }
+    PipelinePuts puts = new PipelinePuts(environment, cluster, history, streamIdsByName);
     PipelineRebuilds rebuilds =
-        new PipelineRebuilds(environment, cluster, history, partitioner, streamIdsByName);
+        new PipelineRebuilds(environment, cluster, history, streamIdsByName);
     readers.forEach(PipelineReader::startRound);
     if (!hasRestore) {
       puts.scheduleNext();
@@ -161,7 +156,7 @@ public final class PipelineRun {
     for (PipelineMessage message : history.listInstances()) {
       rebuilds.checkState(message.getInstanceName(), puts.readFinalState(message, waiter));
     }
-    history.listInstances().stream().limit(6).forEach(message -> checkReplay(message, partitioner));
+    history.listInstances().stream().limit(6).forEach(this::checkReplay);
     if (backlog != null) {
       backlog.checkTotal();
     }
@@ -169,12 +164,10 @@ public final class PipelineRun {
       erasures.stopAndCheck();
     }
     environment.runFor(cluster.getScenario().replication().flushIntervalMillis());
-    IntStream.rangeClosed(1, partitioner.partitionCount())
-        .forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);
+    listPartitions().forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);
   }
 
-  /** Returns the partitioner of the restored streams. */
-  private Partitioner replaceByBackup(Gateways senders, long durationMillis) {
+  private void replaceByBackup(Gateways senders, long durationMillis) {
     BackupOperator backups = new BackupOperator(environment, cluster, waiter);
     RestoreProbe probe = new RestoreProbe(environment, cluster, waiter);
     probe.start();
@@ -189,9 +182,9 @@ public final class PipelineRun {
     waitUntilSettled();
     probe.checkRestored(backups.getStartNanos(id), backups.getEndNanos(id));
     findStreams();
-    Partitioner partitioner = call(Routing.CATALOG_GROUP, new ExportCatalog()).partitioner();
-    senders.resendAll(partitioner, backups.getStartNanos(id), waiter);
-    return partitioner;
+    // It has the hash keys of the restored streams.
+    call(Routing.CATALOG_GROUP, new ExportCatalog());
+    senders.resendAll(backups.getStartNanos(id), waiter);
   }
 
   private void waitUntilSettled() {
@@ -200,16 +193,22 @@ public final class PipelineRun {
         () -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
   }
 
+  private List<Integer> listPartitions() {
+    return cluster.getRoutings().listPartitions(streamIdsByName.values());
+  }
+
   private void createStreams() {
-    int partitionCount = cluster.getScenario().partitionCount();
     call(Routing.CATALOG_GROUP, new CreateTenant(TENANT));
-    Quotas.Limit backlog =
-        new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, (long) shareBytes * partitionCount);
-    call(Routing.CATALOG_GROUP, new SetQuotas(TENANT, List.of(backlog)));
     for (String name : PipelineHistory.STREAMS) {
-      call(Routing.CATALOG_GROUP, new DeployModule(TENANT, name, MODULE, GUEST, false));
+      call(
+          Routing.CATALOG_GROUP,
+          new DeployModule(TENANT, name, MODULE, GUEST, false)
+              .withSliceCount(cluster.drawSliceCount()));
     }
     findStreams();
+    Quotas.Limit backlog =
+        new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, (long) shareBytes * listPartitions().size());
+    call(Routing.CATALOG_GROUP, new SetQuotas(TENANT, List.of(backlog)));
     // This change is in force everywhere once it succeeds, and with it the streams.
     call(
         Routing.CATALOG_GROUP,
@@ -217,14 +216,16 @@ public final class PipelineRun {
   }
 
   private void findStreams() {
-    int partitionCount = cluster.getScenario().partitionCount();
+    List<StreamDefinition> streams =
+        PipelineHistory.STREAMS.stream()
+            .map(name -> call(Routing.CATALOG_GROUP, new DescribeStream(TENANT, name)))
+            .toList();
+    streams.forEach(stream -> streamIdsByName.put(stream.name(), stream.id()));
+    // Outputs may borrow all shares.
+    long maxBacklogBytes = (long) listPartitions().size() * shareBytes + getMaxOutboxBytes();
     readers.clear();
-    for (String name : PipelineHistory.STREAMS) {
-      StreamDefinition stream = call(Routing.CATALOG_GROUP, new DescribeStream(TENANT, name));
-      streamIdsByName.put(name, stream.id());
-      for (int partition = 1; partition <= partitionCount; partition++) {
-        // Outputs may borrow all shares.
-        long maxBacklogBytes = (long) partitionCount * shareBytes + getMaxOutboxBytes();
+    for (StreamDefinition stream : streams) {
+      for (int partition : cluster.getRoutings().listPartitions(stream.id())) {
         readers.add(
             new PipelineReader(environment, cluster, history, stream, partition, maxBacklogBytes));
       }
@@ -258,11 +259,10 @@ public final class PipelineRun {
     }
   }
 
-  private void checkReplay(PipelineMessage message, Partitioner partitioner) {
+  private void checkReplay(PipelineMessage message) {
     int streamId = requireNonNull(streamIdsByName.get(message.stream));
     ReplayInstance request = new ReplayInstance(streamId, MODULE, message.key);
-    new ReplayCoverage(environment, cluster, partitioner)
-        .checkReplay(request, /* mayBeAbsent= */ false);
+    new ReplayCoverage(environment, cluster).checkReplay(request, /* mayBeAbsent= */ false);
   }
 
   private <R extends Record> R call(int groupId, Request<R> request) {

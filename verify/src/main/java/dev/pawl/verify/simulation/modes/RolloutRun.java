@@ -12,18 +12,15 @@ import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ModuleDefinition;
-import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.Routing;
-import dev.pawl.protocol.frames.Frames;
 import dev.pawl.verify.rollout.Binary;
 import dev.pawl.verify.rollout.BoundaryChecker;
 import dev.pawl.verify.rollout.RolloutHistory;
@@ -78,12 +75,15 @@ public final class RolloutRun {
   public void run(FaultInjector faults) {
     call(Routing.CATALOG_GROUP, new CreateTenant(NAME));
     int moduleId =
-        call(Routing.CATALOG_GROUP, new DeployModule(NAME, NAME, NAME, binary.compile(), false))
+        call(
+                Routing.CATALOG_GROUP,
+                new DeployModule(NAME, NAME, NAME, binary.compile(), false)
+                    .withSliceCount(cluster.drawSliceCount()))
             .module()
             .id();
     int streamId = call(Routing.CATALOG_GROUP, new DescribeStream(NAME, NAME)).id();
-    Partitioner partitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
-    RolloutSender sender = new RolloutSender(environment, cluster, history, partitioner, streamId);
+
+    RolloutSender sender = new RolloutSender(environment, cluster, history, streamId);
     sender.sendUntilStopped();
     client.scheduleWithin(maxPhaseMillis, this::startRollout);
     faults.injectFor(cluster.getScenario().durationMillis());
@@ -96,7 +96,7 @@ public final class RolloutRun {
         () -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
 
     CallbackCounts counts = CallbackCounts.ZERO;
-    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
+    for (int partition : cluster.getRoutings().listPartitions(streamId)) {
       readResults(partition, streamId);
       var usage =
           call(partition, new GetModuleUsage(List.of(new ModuleId(streamId, moduleId))))
@@ -110,11 +110,11 @@ public final class RolloutRun {
     Invariant.P3_ONE_BOUNDARY_PER_KEY.require(violation == null, "%s", String.valueOf(violation));
     checkCounts(counts);
     for (String key : history.listKeysWithState(REPLAYED_KEY_COUNT)) {
-      new ReplayCoverage(environment, cluster, partitioner)
+      new ReplayCoverage(environment, cluster)
           .checkReplay(new ReplayInstance(streamId, NAME, key), /* mayBeAbsent= */ false);
     }
     environment.runFor(cluster.getScenario().replication().flushIntervalMillis());
-    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
+    for (int partition : cluster.getRoutings().listPartitions(streamId)) {
       new ReplicaComparison(environment, cluster, operator).checkPartition(partition);
     }
   }

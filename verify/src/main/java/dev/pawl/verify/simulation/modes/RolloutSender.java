@@ -1,9 +1,6 @@
 package dev.pawl.verify.simulation.modes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.MessageCursor;
@@ -12,6 +9,7 @@ import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.verify.rollout.RolloutHistory;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Waiter;
 import java.util.BitSet;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RolloutSender {
   private final Environment environment;
   private final RolloutHistory history;
-  private final Partitioner partitioner;
+  private final Routings routings;
   private final int streamId;
   private final int keyCount;
   private final long maxIntervalMillis;
@@ -30,15 +28,10 @@ final class RolloutSender {
   private final BitSet pendingKeyIndexes = new BitSet();
   private boolean isStopped;
 
-  RolloutSender(
-      Environment environment,
-      Cluster cluster,
-      RolloutHistory history,
-      Partitioner partitioner,
-      int streamId) {
+  RolloutSender(Environment environment, Cluster cluster, RolloutHistory history, int streamId) {
     this.environment = environment;
     this.history = history;
-    this.partitioner = partitioner;
+    routings = cluster.getRoutings();
     this.streamId = streamId;
     keyCount = (int) environment.drawLogUniform(20, 300);
     maxIntervalMillis =
@@ -72,8 +65,7 @@ final class RolloutSender {
     Attempts(int keyIndex) {
       this.keyIndex = keyIndex;
       messageId = history.addMessage(keyIndex, environment.getNowNanos());
-      partition =
-          partitioner.getPartition(streamId, RolloutHistory.getKey(keyIndex).getBytes(UTF_8));
+      partition = routings.getPartition(streamId, RolloutHistory.getKey(keyIndex));
     }
 
     void send() {

@@ -9,12 +9,10 @@ import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
@@ -25,6 +23,7 @@ import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Operator;
 import dev.pawl.verify.simulation.driver.Waiter;
@@ -34,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Erases keys of its own tenant under faults, between the messages of keys that stay. Its second
@@ -55,7 +55,7 @@ public final class ErasureProbe {
   private final PurgeCheck purgeCheck;
   private final Waiter waiter;
   private final Client client;
-  private final Partitioner partitioner;
+  private final Routings routings;
   private final int streamId;
   private final int blockedStreamId;
   private final List<String> keptPayloads = new ArrayList<>();
@@ -68,10 +68,10 @@ public final class ErasureProbe {
     this.waiter = waiter;
     purgeCheck = new PurgeCheck(environment, cluster, operator);
     client = new Client(environment, cluster);
-    partitioner = client.callAndWait(Frames.NO_GROUP, new GetRouting(), waiter).partitioner();
+    routings = cluster.getRoutings();
     callCatalog(new CreateTenant(TENANT));
-    streamId = deployGuest(STREAM);
-    blockedStreamId = deployGuest(BLOCKED_STREAM);
+    streamId = deployGuest(STREAM, cluster.drawSliceCount());
+    blockedStreamId = deployGuest(BLOCKED_STREAM, cluster.drawSliceCount());
     callCatalog(new RemoveModule(TENANT, BLOCKED_STREAM, MODULE));
   }
 
@@ -86,11 +86,11 @@ public final class ErasureProbe {
     isStopped = true;
     waiter.waitUntil(() -> activeKeyCount == 0, () -> "an erasure is pending");
     purgeCheck.checkAbsentAtDeadline(ERASED_PREFIX);
-    deployGuest(BLOCKED_STREAM);
+    deployGuest(BLOCKED_STREAM, null);
     environment.runFor(5 * MAX_PAUSE_MILLIS);
     List<String> payloads = new ArrayList<>();
-    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
-      for (int id : List.of(streamId, blockedStreamId)) {
+    for (int id : List.of(streamId, blockedStreamId)) {
+      for (int partition : routings.listPartitions(id)) {
         List<List<String>> answers = new ArrayList<>();
         readPayloads(partition, id, answers::add);
         waiter.waitUntil(() -> !answers.isEmpty(), () -> "a read of the erasure probe is pending");
@@ -119,7 +119,7 @@ public final class ErasureProbe {
     String keptKey = KEPT_PREFIX + ++lastKeyNumber;
     Runnable next = () -> sendOrErase(key, sequence + 1);
     switch (environment.getRandom().nextInt(6)) {
-      case 0 -> client.scheduleWithin(MAX_PAUSE_MILLIS, () -> eraseFrom(1, key));
+      case 0 -> client.scheduleWithin(MAX_PAUSE_MILLIS, () -> eraseFrom(0, key));
       case 1 -> send(keptKey, 0, "F" + key, next);
       case 2, 3 -> send(key, sequence, command + key, next);
       default -> {
@@ -135,10 +135,13 @@ public final class ErasureProbe {
   /**
    * Erases the key of the blocked stream in each partition from this one on, and then the other.
    */
-  private void eraseFrom(int partition, String key) {
-    if (partition <= partitioner.partitionCount()) {
+  private void eraseFrom(int index, String key) {
+    List<Integer> partitions = routings.listPartitions(List.of(streamId, blockedStreamId));
+    if (index < partitions.size()) {
       client.callUntilSuccess(
-          partition, new EraseKey(blockedStreamId, key), _ -> eraseFrom(partition + 1, key));
+          partitions.get(index),
+          new EraseKey(blockedStreamId, key),
+          _ -> eraseFrom(index + 1, key));
     } else {
       // The resend must still be a duplicate.
       client.callUntilSuccess(
@@ -228,11 +231,11 @@ public final class ErasureProbe {
   }
 
   private int getPartition(String key) {
-    return partitioner.getPartition(streamId, key.getBytes(UTF_8));
+    return routings.getPartition(streamId, key);
   }
 
-  private int deployGuest(String stream) {
-    callCatalog(new DeployModule(TENANT, stream, MODULE, GUEST, false));
+  private int deployGuest(String stream, @Nullable Integer sliceCount) {
+    callCatalog(new DeployModule(TENANT, stream, MODULE, GUEST, false).withSliceCount(sliceCount));
     return callCatalog(new DescribeStream(TENANT, stream)).id();
   }
 

@@ -83,7 +83,8 @@ public final class MergeProbe {
     if (index < MODULES.size()) {
       client.callUntilSuccess(
           Routing.CATALOG_GROUP,
-          new DeployModule(NAME, NAME, MODULES.get(index), WASM, false),
+          new DeployModule(NAME, NAME, MODULES.get(index), WASM, false)
+              .withSliceCount(index == 0 ? workload.cluster.drawSliceCount() : null),
           _ -> deployModule(index + 1));
       return;
     }

@@ -1,18 +1,17 @@
 package dev.pawl.verify.simulation.probes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest.GetRouting;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.SendResults;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Waiter;
 import dev.pawl.verify.simulation.model.GuestInput;
@@ -27,7 +26,7 @@ final class ProbeStream {
   private final Client client;
   private final Waiter waiter;
   private final int id;
-  private final Partitioner partitioner;
+  private final StreamRouting routing;
 
   /** Runs the simulation until a tenant, a stream and a module with this {@code name} exist. */
   ProbeStream(Client client, Waiter waiter, String name) {
@@ -44,8 +43,12 @@ final class ProbeStream {
     this.waiter = waiter;
     client.callAndWait(
         Routing.CATALOG_GROUP, new DeployModule(tenant, name, name, wasm, false), waiter);
-    id = client.callAndWait(Routing.CATALOG_GROUP, new DescribeStream(tenant, name), waiter).id();
-    partitioner = client.callAndWait(Frames.NO_GROUP, new GetRouting(), waiter).partitioner();
+    StreamDefinition stream =
+        client.callAndWait(Routing.CATALOG_GROUP, new DescribeStream(tenant, name), waiter);
+    id = stream.id();
+    routing =
+        StreamRouting.of(
+            client.callAndWait(Frames.NO_GROUP, new GetRouting(), waiter).partitioner(), stream);
   }
 
   private static String createTenant(Client client, Waiter waiter, String name) {
@@ -66,7 +69,7 @@ final class ProbeStream {
     String key =
         Stream.iterate(0, index -> index + 1)
             .map(index -> "probe-" + index)
-            .filter(it -> partitioner.getPartition(id, it.getBytes(UTF_8)) == partition)
+            .filter(it -> routing.getPartition(it) == partition)
             .findFirst()
             .orElseThrow();
     long previousSequence = sequence == 0 ? Sources.NO_SEQUENCE : sequence - 1;

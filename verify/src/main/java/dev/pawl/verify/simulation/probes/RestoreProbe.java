@@ -10,22 +10,20 @@ import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.Token;
-import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
-import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.TokenSecrets;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.Waiter;
 import java.util.HashSet;
@@ -54,7 +52,7 @@ public final class RestoreProbe {
   private final Environment environment;
   private final Waiter waiter;
   private final Client client;
-  private final Partitioner partitioner;
+  private final Routings routings;
   private final int streamId;
   private final Map<String, Creation> creationsByName = new TreeMap<>();
   private int activeLaneCount = LANE_COUNT;
@@ -65,9 +63,11 @@ public final class RestoreProbe {
     this.environment = environment;
     this.waiter = waiter;
     client = new Client(environment, cluster);
-    partitioner = client.callAndWait(Frames.NO_GROUP, new GetRouting(), waiter).partitioner();
+    routings = cluster.getRoutings();
     callCatalog(new CreateTenant(TENANT));
-    callCatalog(new DeployModule(TENANT, STREAM, MODULE, ErasureProbe.GUEST, false));
+    callCatalog(
+        new DeployModule(TENANT, STREAM, MODULE, ErasureProbe.GUEST, false)
+            .withSliceCount(cluster.drawSliceCount()));
     streamId = callCatalog(new DescribeStream(TENANT, STREAM)).id();
   }
 
@@ -109,7 +109,7 @@ public final class RestoreProbe {
       names.add(token.id());
     }
     int restoredId = callCatalog(new DescribeStream(TENANT, STREAM)).id();
-    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
+    for (int partition : routings.listPartitions(restoredId)) {
       byte[] pageToken = Bytes.EMPTY;
       do {
         InstancePage page =
@@ -133,7 +133,7 @@ public final class RestoreProbe {
 
   private void putKey(String key) {
     long startNanos = environment.getNowNanos();
-    int partition = partitioner.getPartition(streamId, key.getBytes(UTF_8));
+    int partition = routings.getPartition(streamId, key);
     InstanceState state = new InstanceState(key, key.getBytes(UTF_8));
     Runnable next = environment.drawBoolean(0.4) ? () -> putKey(key) : this::createObject;
     client.callUntilSuccess(

@@ -1,7 +1,5 @@
 package dev.pawl.verify.simulation.probes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -9,7 +7,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.frames.Frames;
@@ -47,16 +44,18 @@ public final class SkippingProducer {
   private int lastSequence = -1;
   private long epoch;
 
-  public SkippingProducer(
-      Environment environment, Cluster cluster, Partitioner partitioner, Waiter waiter) {
+  public SkippingProducer(Environment environment, Cluster cluster, Waiter waiter) {
     this.environment = environment;
     client = new Client(environment, cluster);
     client.callAndWait(Routing.CATALOG_GROUP, new CreateTenant(TENANT), waiter);
     client.callAndWait(
-        Routing.CATALOG_GROUP, new DeployModule(TENANT, STREAM, "m", GUEST, false), waiter);
+        Routing.CATALOG_GROUP,
+        new DeployModule(TENANT, STREAM, "m", GUEST, false)
+            .withSliceCount(cluster.drawSliceCount()),
+        waiter);
     streamId =
         client.callAndWait(Routing.CATALOG_GROUP, new DescribeStream(TENANT, STREAM), waiter).id();
-    partition = partitioner.getPartition(streamId, KEY.getBytes(UTF_8));
+    partition = cluster.getRoutings().getPartition(streamId, KEY);
   }
 
   /** Ends after as many opens as a source keeps gaps. */

@@ -113,11 +113,16 @@ final class CatalogSteps {
   }
 
   /** No earlier deploy may have had the same {@code wasm}. */
-  Step<?> deployModule(String stream, String module, byte[] wasm, boolean resetsState) {
+  Step<?> deployModule(
+      String stream,
+      String module,
+      byte[] wasm,
+      boolean resetsState,
+      @Nullable Integer sliceCount) {
     String path = getModulePath(stream, module);
     String sha256 = Secrets.computeSha256(wasm);
     return new Step<>(
-        new DeployModule(tenant, stream, module, wasm, resetsState),
+        new DeployModule(tenant, stream, module, wasm, resetsState).withSliceCount(sliceCount),
         ROOT,
         (state, _) -> {
           TenantModel next = put(ensureStream(state, stream), path, sha256);

@@ -27,7 +27,7 @@ public final class DeadLetterDrain {
 
   public void start() {
     for (StreamLayout stream : workload.topology.streams()) {
-      for (int partition : workload.topology.getPartitions()) {
+      for (int partition : workload.topology.getPartitions(stream.id())) {
         activeShardCount++;
         pollShard(stream.id(), partition);
       }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deploys, configures, migrates, rolls back and repeats those commands on one module, each until it
@@ -43,6 +44,7 @@ public final class Deployer {
   private final String tenant;
   private final String stream;
   private final String module;
+  private final @Nullable Integer sliceCount;
   private final List<Deployment> deployments = new ArrayList<>();
   private boolean isDeploying;
 
@@ -55,7 +57,9 @@ public final class Deployer {
       Client client,
       String tenant,
       String stream,
-      String module) {
+      String module,
+      @Nullable Integer sliceCount) {
+    this.sliceCount = sliceCount;
     this.environment = environment;
     this.history = history;
     this.client = client;
@@ -136,7 +140,8 @@ public final class Deployer {
 
   private void deploy(GuestVersion binary, boolean resetsState) {
     call(
-        new DeployModule(tenant, stream, module, binary.getWasm(), resetsState, binary.getConfig()),
+        new DeployModule(tenant, stream, module, binary.getWasm(), resetsState, binary.getConfig())
+            .withSliceCount(sliceCount),
         binary,
         Kind.DEPLOY);
   }
@@ -234,12 +239,13 @@ public final class Deployer {
             .id();
     isDeploying = true;
     environment.addTrace("start the migration of " + this);
-    migratePage(topology, streamId, 1, Bytes.EMPTY);
+    migratePage(topology, streamId, 0, Bytes.EMPTY);
   }
 
   /** Stops at a full quota, or at the first instance that is not converted. */
-  private void migratePage(Topology topology, int streamId, int partition, byte[] pageToken) {
-    if (partition > topology.partitioner().partitionCount()) {
+  private void migratePage(Topology topology, int streamId, int index, byte[] pageToken) {
+    List<Integer> partitions = topology.getPartitions(streamId);
+    if (index == partitions.size()) {
       environment.addTrace("done the migration of " + this);
       possibleLayouts.retainAll(Set.of(deployments.getLast().version().layout()));
       isDeploying = false;
@@ -247,14 +253,14 @@ public final class Deployer {
     }
     var request = new MigrateInstances(streamId, module, pageToken, PartitionRequest.UNCHECKED);
     client.call(
-        partition,
+        partitions.get(index),
         request,
         page -> {
           byte[] next = page.nextPageToken();
           if (page.counts().failedCount() + page.counts().leftBehindCount() > 0) {
             isDeploying = false;
           } else {
-            migratePage(topology, streamId, partition + (next.length == 0 ? 1 : 0), next);
+            migratePage(topology, streamId, index + (next.length == 0 ? 1 : 0), next);
           }
         },
         failure -> {
@@ -262,7 +268,7 @@ public final class Deployer {
           if (failure.code() == ErrorCode.QUOTA_EXCEEDED) {
             isDeploying = false;
           } else {
-            client.scheduleRetry(() -> migratePage(topology, streamId, partition, pageToken));
+            client.scheduleRetry(() -> migratePage(topology, streamId, index, pageToken));
           }
         });
   }

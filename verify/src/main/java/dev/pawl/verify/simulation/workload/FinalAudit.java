@@ -49,7 +49,7 @@ public final class FinalAudit {
 
   public void readPartitions() {
     for (StreamLayout stream : workload.topology.streams()) {
-      for (int partition : workload.topology.getPartitions()) {
+      for (int partition : workload.topology.getPartitions(stream.id())) {
         Shard shard = new Shard(stream.id(), partition);
         pending.add(shard);
         readDeadLetters(shard, new ArrayList<>());

@@ -1,17 +1,15 @@
 package dev.pawl.verify.simulation.workload;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
+import dev.pawl.verify.simulation.cluster.Routings;
 import dev.pawl.verify.simulation.cluster.TenantHistoryMonitor;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.model.InstanceId;
@@ -37,23 +35,23 @@ public final class ReplayCoverage {
 
   private final Environment environment;
   private final Cluster cluster;
-  private final Partitioner partitioner;
+  private final Routings routings;
   private final Client client;
   private @Nullable Failure finalFailure;
   private boolean hasGap;
   private int pendingCount;
 
-  public ReplayCoverage(Environment environment, Cluster cluster, Partitioner partitioner) {
+  public ReplayCoverage(Environment environment, Cluster cluster) {
     this.environment = environment;
     this.cluster = cluster;
-    this.partitioner = partitioner;
+    routings = cluster.getRoutings();
     client = new Client(environment, cluster);
     client.setMinTimeoutMillis(TIMEOUT_MILLIS);
   }
 
   /** History only expires here, so what is held after the replay was held during it. */
   public void checkReplay(ReplayInstance request, boolean mayBeAbsent) {
-    int partition = partitioner.getPartition(request.streamId(), request.key().getBytes(UTF_8));
+    int partition = routings.getPartition(request.streamId(), request.key());
     pendingCount++;
     replayInstance(partition, request);
     waitForPendingOperations(request.toString());

@@ -60,7 +60,10 @@ public final class Source {
     long randomBits = environment.getRandom().nextLong();
     if (!isNamed || logsByPartition.isEmpty()) {
       sourceId = isNamed ? Sources.getNamedId("source") : Sources.getEphemeralId(randomBits);
-      workload.topology.getPartitions().forEach(id -> logsByPartition.put(id, new SourceLog()));
+      workload
+          .topology
+          .getPartitions(streamId)
+          .forEach(id -> logsByPartition.put(id, new SourceLog()));
     }
     logsByPartition.forEach(
         (partition, log) ->
@@ -77,7 +80,7 @@ public final class Source {
   private void openLanes(int randomBits) {
     Client opener = client;
     opener.callUntilSuccess(
-        1,
+        workload.topology.getPartitions(streamId).getFirst(),
         new GetSourceEpoch(),
         issued -> {
           if (opener.equals(client)) {

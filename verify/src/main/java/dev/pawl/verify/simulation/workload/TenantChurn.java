@@ -57,6 +57,7 @@ public final class TenantChurn {
   private record Turn(Client owner, Caller caller) {}
 
   private final Workload workload;
+  private final @Nullable Integer sliceCount;
   private final Environment environment;
   private final RandomGenerator random;
   private final RemovalProbe probe;
@@ -75,6 +76,7 @@ public final class TenantChurn {
 
   public TenantChurn(Workload workload) {
     this.workload = workload;
+    sliceCount = workload.cluster.drawSliceCount();
     environment = workload.environment;
     random = environment.getRandom();
     history = new CatalogHistory(environment);
@@ -279,7 +281,7 @@ public final class TenantChurn {
             .toByteArray();
     run(
         turn,
-        steps.deployModule(NAME, module, wasm, environment.drawBoolean(0.3)),
+        steps.deployModule(NAME, module, wasm, environment.drawBoolean(0.3), sliceCount),
         _ -> endedDeployCount++,
         failure -> endedDeployCount += failure.code() == ErrorCode.OUTCOME_UNKNOWN ? 0 : 1);
   }
@@ -302,6 +304,7 @@ public final class TenantChurn {
   private void fillStream(Client client, StreamDefinition stream) {
     lastSeenStream = stream;
     for (int index = 0; index < MESSAGE_COUNT; index++) {
+      workload.cluster.getRoutings().onReply(stream);
       sendMessage(client, stream.id());
     }
   }
