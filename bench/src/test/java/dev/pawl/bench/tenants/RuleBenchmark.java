@@ -166,9 +166,7 @@ public final class RuleBenchmark implements Callable<Integer> {
     rules.forEach(rule -> byRule.get(rules.indexOf(rule)).print(rule));
     all.print("all");
     if (tiered != null) {
-      Arrays.stream(TierEvent.values())
-          .forEach(it -> System.out.print(it + "=" + tiered.getCount(it) + " "));
-      System.out.println("MiB=" + (tiered.getUsedBytes() >> 20));
+      System.out.println(tiered);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.pawl.sandbox.tier;
 
+import java.util.Arrays;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -91,7 +93,13 @@ public final class TieredRuntime implements GuestRuntime {
     return services.config.capacityBytes();
   }
 
-  private Engine createEngine(CompiledModule script) {
+  /** Lists the counts and the memory. */
+@Override
+public String toString() {
+return Arrays.stream(TierEvent.values()).map(event -> event + "=" + getCount(event)).collect(Collectors.joining(" ", "", " MiB=" + (getUsedBytes() >> 20)));
+}
+
+private Engine createEngine(CompiledModule script) {
     TenantAccount shared = services.memory.openAccount(TenantAccount.NO_TENANT);
     ImageCache baseCache = ImageCache.EMPTY;
     try {
