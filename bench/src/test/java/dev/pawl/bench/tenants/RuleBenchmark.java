@@ -7,7 +7,6 @@ import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.tier.TierConfig;
-import dev.pawl.sandbox.tier.TierEvent;
 import dev.pawl.sandbox.tier.TieredRuntime;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,26 +1,26 @@
 package dev.pawl.bench.workload;
 
-import dev.pawl.sandbox.tier.TierConfig;
-import dev.pawl.sandbox.tier.TieredRuntime;
-import dev.pawl.sandbox.api.RestartableHost;
-import dev.pawl.sandbox.api.GuestRuntime;
-import java.util.Set;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.GuestExecutor;
-import dev.pawl.sandbox.api.GuestHost;
 import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.RestartableHost;
 import dev.pawl.sandbox.api.Trap;
+import dev.pawl.sandbox.tier.TierConfig;
+import dev.pawl.sandbox.tier.TieredRuntime;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
  * Times the sandbox alone, on one thread, with a host that only copies bytes.
  *
  * <p>The arguments are a workload, a first tenant and a tenant count, up to 3,000 tenants in all.
- * Each callback's tenant is drawn uniformly. {@code -Dpawl.interpreted=true} turns the native tier off.
+ * Each callback's tenant is drawn uniformly. {@code -Dpawl.interpreted=true} turns the native tier
+ * off.
  */
 public final class SandboxBenchmark implements RestartableHost {
   private static final int ROUND_COUNT = Integer.getInteger("pawl.rounds", 15);
@@ -32,8 +32,8 @@ public final class SandboxBenchmark implements RestartableHost {
   private final byte[][] states;
   private final byte[] payloads;
   private final byte[] initialState = new byte[MAX_STATE_BYTES];
-private int initialStateSize;
-private int tenant;
+  private int initialStateSize;
+  private int tenant;
   private int payloadOffset;
 
   private SandboxBenchmark(WorkloadKind kind, int firstTenant, int tenantCount) {
@@ -51,12 +51,17 @@ private int tenant;
   }
 
   private void runRounds() throws InvalidModuleException {
-    GuestRuntime runtime = Boolean.getBoolean("pawl.interpreted") ? new WasmRuntime() : new TieredRuntime(new WasmRuntime(), new TierConfig(1L << 30, Set.of(), (_, task) -> task.run(), System::nanoTime));
+    GuestRuntime runtime =
+        Boolean.getBoolean("pawl.interpreted")
+            ? new WasmRuntime()
+            : new TieredRuntime(
+                new WasmRuntime(),
+                new TierConfig(1L << 30, Set.of(), (_, task) -> task.run(), System::nanoTime));
     GuestModule[] modules = new GuestModule[states.length];
     long loadStartNanos = System.nanoTime();
     for (int i = 0; i < modules.length; i++) {
       modules[i] = runtime.load(workload.createModule(firstTenant + i, 0));
-runtime.activate(modules[i], i, "module " + i);
+      runtime.activate(modules[i], i, "module " + i);
     }
     long loadMillis = (System.nanoTime() - loadStartNanos) / 1_000_000;
     int[] keys = new int[workload.getTenantCount()];
@@ -88,17 +93,17 @@ runtime.activate(modules[i], i, "module " + i);
         fuel / callbacksPerRound,
         callbackNanos[0],
         callbackNanos[ROUND_COUNT / 2]);
-if (runtime instanceof TieredRuntime tiered) {
-System.out.println(tiered);
-}
+    if (runtime instanceof TieredRuntime tiered) {
+      System.out.println(tiered);
+    }
   }
 
   private long runCallbacks(GuestExecutor executor, GuestModule[] modules, int[] tenants) {
     long fuel = 0;
     for (int i = 0; i < tenants.length; i++) {
       tenant = tenants[i];
-initialStateSize = states[tenant].length;
-System.arraycopy(states[tenant], 0, initialState, 0, initialStateSize);
+      initialStateSize = states[tenant].length;
+      System.arraycopy(states[tenant], 0, initialState, 0, initialStateSize);
       payloadOffset = i * workload.getMaxPayloadSize();
       Trap trap =
           executor.run(
@@ -112,21 +117,22 @@ System.arraycopy(states[tenant], 0, initialState, 0, initialStateSize);
   }
 
   @Override
-public boolean isReplay() {
-return false;
-}
+  public boolean isReplay() {
+    return false;
+  }
 
-@Override
-public void restartCallback() {
-states[tenant] = Arrays.copyOf(initialState, initialStateSize);
-}
+  @Override
+  public void restartCallback() {
+    states[tenant] = Arrays.copyOf(initialState, initialStateSize);
+  }
 
-@Override
-public long hashEffects() {
-return Arrays.hashCode(states[tenant]);
-}
+  @Override
+  public long hashEffects() {
+    return Arrays.hashCode(states[tenant]);
+  }
 
-@Override public int getInputSize() {
+  @Override
+  public int getInputSize() {
     return workload.getMaxPayloadSize();
   }
 

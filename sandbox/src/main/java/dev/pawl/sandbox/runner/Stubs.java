@@ -175,13 +175,14 @@ final class Stubs {
     assembler.load(true, RSP, locateSaved(RSP));
   }
 
+  /** Uses loads, because a processor drops most of a long burst of prefetch instructions. */
   private void emitPrefetch(int rangeOffset) {
     Label test = new Label();
     assembler.load(true, RAX, HostContext.locate(rangeOffset));
     assembler.load(true, RCX, HostContext.locate(rangeOffset + Long.BYTES));
     assembler.jump(test);
     Label loop = assembler.bind(new Label());
-    assembler.prefetch(ofMemory(RAX, 0));
+    assembler.load(false, RDX, ofMemory(RAX, 0));
     assembler.emitImmediate(Alu.ADD, true, ofRegister(RAX), CACHE_LINE_BYTES);
     assembler.bind(test);
     assembler.emit(Alu.CMP, true, RAX, ofRegister(RCX));

@@ -1,7 +1,5 @@
 package dev.pawl.sandbox.tier;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,8 +11,10 @@ import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.interpreter.CompiledModule;
 import dev.pawl.sandbox.runner.ImageCache;
 import dev.pawl.sandbox.runner.VirtualMemory;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Runs the modules of an interpreting runtime as machine code, from their activation. No result,
@@ -94,12 +94,14 @@ public final class TieredRuntime implements GuestRuntime {
   }
 
   /** Lists the counts and the memory. */
-@Override
-public String toString() {
-return Arrays.stream(TierEvent.values()).map(event -> event + "=" + getCount(event)).collect(Collectors.joining(" ", "", " MiB=" + (getUsedBytes() >> 20)));
-}
+  @Override
+  public String toString() {
+    return Arrays.stream(TierEvent.values())
+        .map(event -> event + "=" + getCount(event))
+        .collect(Collectors.joining(" ", "", " MiB=" + (getUsedBytes() >> 20)));
+  }
 
-private Engine createEngine(CompiledModule script) {
+  private Engine createEngine(CompiledModule script) {
     TenantAccount shared = services.memory.openAccount(TenantAccount.NO_TENANT);
     ImageCache baseCache = ImageCache.EMPTY;
     try {

@@ -174,11 +174,6 @@ public final class Assembler {
     encodeShort(0x58, false, register);
   }
 
-  /** Emits {@code prefetcht1}. */
-  public void prefetch(Operand memory) {
-    encode(0x0F18, false, 2, memory);
-  }
-
   /** Emits {@code vmovdqu} of 16 or 32 bytes. */
   public void loadVector(int byteCount, int vector, Operand memory) {
     encodeVex(2, 0x6F, byteCount == 32, vector, 0, memory);
