@@ -35,12 +35,12 @@ final class MutantRunner {
   private static final int CASE_COUNT = 3;
   private static final long FUEL_LIMIT = 50_000;
   private static final int POISONED_BYTES = 4096;
+  private static final MemorySegment ZEROS = Arena.ofAuto().allocate(GuestRuntime.MAX_MEMORY_BYTES);
 
   private record Result(NativeRunner.Status status, long fuelUsed, long effectsHash) {}
 
   private final Interpreter interpreter = new Interpreter(Arena.ofAuto());
   private final NativeRunner runner = new NativeRunner(interpreter.getMachine(), _ -> true);
-  private final MemorySegment zeros = Arena.ofAuto().allocate(GuestRuntime.MAX_MEMORY_BYTES);
   private final Map<String, Long> counts = new TreeMap<>();
   private SplittableRandom random;
   private CompiledModule module;
@@ -80,7 +80,7 @@ final class MutantRunner {
         mutator = new CodeMutator(mutant);
       }
     }
-    assertUnmappedMemoryIsZero();
+    assertUnmappedMemoryIsZero(runner.space);
     code.free();
     if (image != ImageCache.EMPTY) {
       image.free();
@@ -132,18 +132,16 @@ final class MutantRunner {
 
   /** The next callback clears only the mapped blocks, each with its overhang. */
   @SuppressWarnings("restricted")
-  private void assertUnmappedMemoryIsZero() {
-    long sizeBytes = zeros.byteSize();
-    MemorySegment memory = MemorySegment.ofAddress(runner.space.memory).reinterpret(sizeBytes);
+  static void assertUnmappedMemoryIsZero(GuestSpace space) {
+    long sizeBytes = ZEROS.byteSize();
+    MemorySegment memory = MemorySegment.ofAddress(space.memory).reinterpret(sizeBytes);
     for (long address = 0; address < sizeBytes; address++) {
-      long distance = MemorySegment.mismatch(memory, address, sizeBytes, zeros, address, sizeBytes);
+      long distance = MemorySegment.mismatch(memory, address, sizeBytes, ZEROS, address, sizeBytes);
       if (distance < 0) {
         return;
       }
       address += distance;
-      assertThat(
-              runner.space.isMapped(address)
-                  || runner.space.isMapped(address - LinearMemory.OVERHANG_BYTES))
+      assertThat(space.isMapped(address) || space.isMapped(address - LinearMemory.OVERHANG_BYTES))
           .as("whether the nonzero byte at address %d is mapped", address)
           .isTrue();
     }

@@ -1,5 +1,6 @@
 package dev.pawl.sandbox.verifier;
 
+import static dev.pawl.sandbox.verifier.TextAssembler.repeat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -16,8 +17,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,10 +157,6 @@ class CodeVerifierTest {
     if (next >= 0 && next - bit - 1 <= 256) {
       model.set(bit, next);
     }
-  }
-
-  private static String repeat(int count, IntFunction<String> createStatements) {
-    return IntStream.range(0, count).mapToObj(createStatements).collect(Collectors.joining());
   }
 
   private static void assertRejected(MachineCode code, Rule rule) {

@@ -1,6 +1,7 @@
 package dev.pawl.sandbox.verifier;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import com.github.icedland.iced.x86.asm.AsmMemoryOperand;
@@ -23,6 +24,8 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Assembles Intel syntax with the decoder's library, so that no test depends on the compiler.
@@ -31,7 +34,7 @@ import java.util.Map;
  * a, b} a table, which must precede the instructions. The first instruction starts a function, and
  * so does each label whose name starts with {@code function}.
  */
-final class TextAssembler {
+public final class TextAssembler {
   static final int CONTEXT_SLOT_COUNT = 4;
   static final long ADDRESS = 0x7F00_0010_0000L;
   static final Map<Stub, Long> STUB_ADDRESSES =
@@ -50,22 +53,35 @@ final class TextAssembler {
   private static final Map<String, Field> REGISTERS =
       Arrays.stream(AsmRegisters.class.getFields()).collect(toMap(Field::getName, field -> field));
 
+  private final long address;
+  private final Map<Stub, Long> stubAddresses;
   private final CodeAssembler assembler = new CodeAssembler(Long.SIZE);
   private final Map<String, CodeLabel> labels = new HashMap<>();
   private final Map<String, String[]> tables = new LinkedHashMap<>();
   private String lastLabel = "";
   private int tableBytes;
 
-  private TextAssembler() {}
+  private TextAssembler(long address, Map<Stub, Long> stubAddresses) {
+    this.address = address;
+    this.stubAddresses = stubAddresses;
+  }
 
   static MachineCode assemble(String source) {
-    TextAssembler textAssembler = new TextAssembler();
+    return assemble(source, ADDRESS, STUB_ADDRESSES);
+  }
+
+  public static MachineCode assemble(String source, long address, Map<Stub, Long> stubAddresses) {
+    TextAssembler textAssembler = new TextAssembler(address, stubAddresses);
     try {
       textAssembler.addStatements(source);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(source, e);
     }
     return textAssembler.link();
+  }
+
+  public static String repeat(int count, IntFunction<String> createStatements) {
+    return IntStream.range(0, count).mapToObj(createStatements).collect(joining());
   }
 
   private void addStatements(String source) throws ReflectiveOperationException {
@@ -120,7 +136,7 @@ final class TextAssembler {
     } else if (REGISTERS.containsKey(text)) {
       return REGISTERS.get(text).get(null);
     } else if (Character.isUpperCase(text.charAt(0))) {
-      return STUB_ADDRESSES.get(Stub.valueOf(text));
+      return stubAddresses.get(Stub.valueOf(text));
     }
     return Character.isLetter(text.charAt(0)) ? getLabel(text) : Long.decode(text);
   }
@@ -153,7 +169,7 @@ final class TextAssembler {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Object result =
         assembler.assemble(
-            output::write, ADDRESS, BlockEncoderOptions.RETURN_NEW_INSTRUCTION_OFFSETS);
+            output::write, address, BlockEncoderOptions.RETURN_NEW_INSTRUCTION_OFFSETS);
     if (!(result instanceof CodeAssemblerResult addresses)) {
       throw new IllegalArgumentException(result.toString());
     }
@@ -170,18 +186,18 @@ final class TextAssembler {
         .forEach(name -> functionOffsets.add(getOffset(name, addresses)));
     return new MachineCode(
         bytes.array(),
-        ADDRESS,
+        address,
         tableBytes,
         functionOffsets.stream().mapToInt(Integer::intValue).sorted().toArray(),
         CONTEXT_SLOT_COUNT,
-        STUB_ADDRESSES);
+        stubAddresses);
   }
 
   private int getOffset(String name, CodeAssemblerResult addresses) {
-    long address =
+    long target =
         labels.containsKey(name)
             ? addresses.getLabelRIP(labels.get(name))
-            : STUB_ADDRESSES.get(Stub.valueOf(name));
-    return (int) (address - ADDRESS);
+            : stubAddresses.get(Stub.valueOf(name));
+    return (int) (target - address);
   }
 }
