@@ -36,13 +36,13 @@ import org.agrona.collections.Int2ObjectHashMap;
  * its turn, and then asks for {@link #getNextDeadlineNanos}.
  */
 public final class Engine implements StateMachine.Factory {
-  private static final long PERMIT_POLL_INTERVAL_NANOS = 2_000_000;
   private static final long BUDGET_UPDATE_INTERVAL_NANOS = 20_000_000;
 
   private final EngineConfig config;
   private final LoopServices loop;
   private final Int2ObjectHashMap<Partition> partitionsById = new Int2ObjectHashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
+  private final TurnSchedule schedule;
   private int evictionIndex;
   private long nextBudgetUpdateNanos = Long.MIN_VALUE;
 
@@ -55,11 +55,12 @@ public final class Engine implements StateMachine.Factory {
       ForwardTransport transport) {
     this.config = config;
     loop = LoopServices.create(clock, random, runtime, modules, transport, config);
+    schedule = new TurnSchedule(clock.getMonotonicNanos());
   }
 
   @Override
   public StateMachine create(int groupId, Replica replica) {
-    Partition partition = new Partition(groupId, replica, loop, this::remove);
+    Partition partition = new Partition(groupId, replica, loop, schedule, this::remove);
     partitionsById.put(groupId, partition);
     partitions.add(partition);
     return partition;
@@ -111,6 +112,9 @@ public final class Engine implements StateMachine.Factory {
     loop.scheduler().readClock();
     int partitionId = Frames.getGroupId(frame);
     Partition partition = partitionsById.get(partitionId);
+    if (partition != null) {
+      partition.activate();
+    }
     // A client resends a refused frame as it is, but queued messages would fail one by one.
     Leader leader = partition == null || partition.isHandingOver() ? null : partition.getLeader();
     if (session instanceof ForwardSession && Frames.getType(frame) == ForwardFrames.ANSWER) {
@@ -151,16 +155,25 @@ public final class Engine implements StateMachine.Factory {
   public void endTurn() {
     loop.scheduler().readClock();
     long epochMillis = loop.clock().getEpochMillis();
-    partitions.forEach(partition -> partition.startTurn(epochMillis));
+    schedule.activateDue(loop.scheduler().getNowNanos(), epochMillis);
+    for (int index = 0; index < schedule.getActiveCount(); index++) {
+      schedule.getActive(index).startTurn(epochMillis);
+    }
     loop.scheduler().runQueuedWork();
-    forEachLeader(Leader::endTurn);
+    int visitedCount = 0;
+    while (visitedCount < schedule.getActiveCount()) {
+      schedule.getActive(visitedCount++).endTurn();
+    }
     loop.executions().endTurn();
     updateBudget();
-    partitions.forEach(Partition::startLoads);
+    for (int index = 0; index < visitedCount; index++) {
+      schedule.getActive(index).startLoads();
+    }
     for (int count = 0; count < partitions.size() && loop.budget().isExceeded(); count++) {
       evictionIndex = (evictionIndex + 1) % partitions.size();
       partitions.get(evictionIndex).evict();
     }
+    schedule.deactivateVisited(visitedCount);
     loop.metrics().getInstanceMemoryBytes().set(loop.budget().getUsedBytes());
     loop.metrics().getExecutionBytes().set(loop.executions().getSizeBytes());
     loop.metrics().getUnflushedBytes().set(loop.queueBudget().getHeldBytes());
@@ -178,17 +191,7 @@ public final class Engine implements StateMachine.Factory {
 
   /** Returns the monotonic time of the next turn that no event will cause, or Long.MAX_VALUE. */
   public long getNextDeadlineNanos() {
-    long deadlineNanos = loop.scheduler().getNextDeadlineNanos();
-    for (Partition partition : partitions) {
-      Leader leader = partition.getLeader();
-      if (leader != null) {
-        deadlineNanos = Math.min(deadlineNanos, leader.getNextDeadlineNanos());
-      } else if (partition.isAwaitingPermit()) {
-        deadlineNanos =
-            Math.min(deadlineNanos, loop.scheduler().getNowNanos() + PERMIT_POLL_INTERVAL_NANOS);
-      }
-    }
-    return deadlineNanos;
+    return Math.min(loop.scheduler().getNextDeadlineNanos(), schedule.getNextDeadlineNanos());
   }
 
   public NodeMemory getMemory() {
@@ -203,6 +206,7 @@ public final class Engine implements StateMachine.Factory {
     for (Partition partition : partitions) {
       Leader leader = partition.getLeader();
       if (leader != null) {
+        partition.activate();
         action.accept(leader);
       }
     }

@@ -45,8 +45,12 @@ final class Leader {
   /** Whether blocked queues may be waiting for {@link LeaderReadiness#canRunCallbacks}. */
   private boolean wasStalled;
 
-  /** Starts the term with the record that gives every instance a new generation. */
-  Leader(ReplicaScope scope, List<Feature> features) {
+  /**
+   * Starts the term with the record that gives every instance a new generation.
+   *
+   * @param activation includes the partition in the next turn
+   */
+  Leader(ReplicaScope scope, List<Feature> features, Runnable activation) {
     int partitionId = scope.partitionId();
     PartitionState state = scope.state();
     LoopServices loop = scope.loop();
@@ -60,8 +64,9 @@ final class Leader {
             loop.directory(),
             loop.scheduler(),
             loop.clock(),
-            loop.metrics());
-    waiting = new WaitingWork(scheduler);
+            loop.metrics(),
+            activation);
+    waiting = new WaitingWork(scheduler, activation);
     readiness =
         new LeaderReadiness(
             partitionId,
@@ -153,6 +158,10 @@ final class Leader {
     if (wasStalled || replica.isCongested()) {
       scheduler.onOverload();
     }
+  }
+
+  boolean hasWaitingWork() {
+    return waiting.hasTasks();
   }
 
   boolean hasBlockedWork() {

@@ -29,9 +29,12 @@ final class Partition implements StateMachine {
 
   private static final long REMOVAL_CHECK_INTERVAL_NANOS = 1_000_000_000;
 
+  private static final long PERMIT_POLL_INTERVAL_NANOS = 2_000_000;
+
   private final int id;
   private final Replica replica;
   private final LoopServices loop;
+  private final TurnSchedule.Slot slot;
   private final Consumer<Partition> onClosed;
   private final PartitionState state;
   private final LoggedStates loggedStates;
@@ -46,9 +49,10 @@ final class Partition implements StateMachine {
   private long lastSweepNanos;
   private long lastRemovalCheckNanos;
 
-  Partition(int id, Replica replica, LoopServices loop, Consumer<Partition> onClosed) {
+  Partition(int id, Replica groupReplica, LoopServices loop, TurnSchedule schedule, Consumer<Partition> onClosed) {
     this.id = id;
-    this.replica = replica;
+    slot = schedule.add(this);
+    replica = new ActivatingReplica(groupReplica, slot::activate);
     this.loop = loop;
     this.onClosed = onClosed;
     state =
@@ -72,6 +76,25 @@ final class Partition implements StateMachine {
 
   int getId() {
     return id;
+  }
+
+  /** Includes this partition in the next turn. */
+  void activate() {
+    slot.activate();
+  }
+
+  /** Returns whether each turn must visit this partition, since others may end its wait. */
+  boolean isWaiting() {
+    return leader == null ? throttle.isAwaitingPermit() : leader.hasWaitingWork();
+  }
+
+  long getNextDeadlineNanos() {
+    if (leader != null) {
+      return leader.getNextDeadlineNanos();
+    }
+    return throttle.isAwaitingPermit()
+        ? loop.scheduler().getNowNanos() + PERMIT_POLL_INTERVAL_NANOS
+        : Long.MAX_VALUE;
   }
 
   int getLeaderId() {
@@ -130,15 +153,15 @@ final class Partition implements StateMachine {
     boolean isReady = throttle.tryAdmitEntry();
     // A throttled entry must not keep its instances from being evicted.
     isWaitingToApply &= isReady;
+    if (!isReady) {
+      activate();
+    }
     return isReady;
-  }
-
-  boolean isAwaitingPermit() {
-    return throttle.isAwaitingPermit();
   }
 
   @Override
   public boolean apply(long index, byte[] payload) {
+    activate();
     if (!throttle.tryAdmitEntry(payload.length)) {
       isWaitingToApply = false;
       return false;
@@ -164,6 +187,7 @@ final class Partition implements StateMachine {
     if (!state.getInstances().canPrefetch()) {
       return false;
     }
+    activate();
     applier.requestInstances(payload);
     return true;
   }
@@ -203,6 +227,12 @@ final class Partition implements StateMachine {
       if (throttle.isAwaitingPermit() && throttle.tryAdmitEntry()) {
         replica.resumeApplying();
       }
+    }
+  }
+
+  void endTurn() {
+    if (leader != null) {
+      leader.endTurn();
     }
   }
 
@@ -246,7 +276,8 @@ final class Partition implements StateMachine {
   @Override
   public void onLeadershipGained() {
     loggedStates.checkResolved();
-    leader = new Leader(scope, features);
+    activate();
+    leader = new Leader(scope, features, slot::activate);
   }
 
   @Override
@@ -270,6 +301,7 @@ final class Partition implements StateMachine {
 
   @Override
   public void collectChanges(WriteBatch batch) {
+    activate();
     state.collectChanges(batch);
     hooks.changesCollected.forEach(Runnable::run);
   }
@@ -315,6 +347,7 @@ final class Partition implements StateMachine {
 
   @Override
   public void onChangesStored() {
+    activate();
     state.onChangesStored();
     hooks.changesStored.forEach(Runnable::run);
     onStoreEvent();
@@ -338,11 +371,13 @@ final class Partition implements StateMachine {
     throttle.releasePermit();
     chargeTables(0);
     loop.memory().addReplicas(-1);
+    slot.remove();
     onClosed.accept(this);
   }
 
   private void closeLeader() {
     if (leader != null) {
+      activate();
       leader.close();
       leader = null;
     }

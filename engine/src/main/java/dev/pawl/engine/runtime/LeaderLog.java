@@ -57,6 +57,7 @@ public final class LeaderLog {
   private final Scheduler scheduler;
   private final Clock clock;
   private final EngineMetrics metrics;
+  private final Runnable onPendingWork;
   private final EntryWriter entry = new EntryWriter();
   private final EntryUsage usage = new EntryUsage(this::appendTotals);
   private final EntryRolloutCounts rolloutCounts =
@@ -72,6 +73,7 @@ public final class LeaderLog {
   private boolean isEntryTimeTrusted;
   private boolean isClosed;
 
+  /** {@code onPendingWork} must arrange for {@link #propose} to be called. */
   public LeaderLog(
       Replica replica,
       PartitionState state,
@@ -79,7 +81,9 @@ public final class LeaderLog {
       StreamDirectory directory,
       Scheduler scheduler,
       Clock clock,
-      EngineMetrics metrics) {
+      EngineMetrics metrics,
+ Runnable onPendingWork) {
+    this.onPendingWork = onPendingWork;
     this.replica = replica;
     this.state = state;
     this.applier = applier;
@@ -110,6 +114,7 @@ public final class LeaderLog {
                   : state.getTimeMillis(),
               readElapsedMillis(),
               revision);
+      onPendingWork.run();
       entry.open(header);
       applier.applyHeader(header);
     }
@@ -452,11 +457,13 @@ public final class LeaderLog {
 
   /** Gates an action on everything written so far. */
   public void releaseAfterCommit(GatedAction action) {
+    onPendingWork.run();
     awaitingCommit.add(action);
   }
 
   /** Gates a read, which must also show that no newer leader exists. */
   public void releaseAfterConfirmation(GatedAction action) {
+    onPendingWork.run();
     awaitingConfirmation.add(action);
   }
 
@@ -486,9 +493,13 @@ public final class LeaderLog {
       applier.releaseEntry();
       proposalListener.accept(payload, replica.propose(payload));
     }
-    awaitingCommit.forEach(replica::afterCommit);
+    for (GatedAction action : awaitingCommit) {
+ replica.afterCommit(action);
+}
     awaitingCommit.clear();
-    awaitingConfirmation.forEach(replica::afterConfirmedCommit);
+    for (GatedAction action : awaitingConfirmation) {
+ replica.afterConfirmedCommit(action);
+}
     awaitingConfirmation.clear();
   }
 

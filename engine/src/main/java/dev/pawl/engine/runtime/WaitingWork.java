@@ -34,12 +34,15 @@ public final class WaitingWork {
   private static final long POLL_INTERVAL_NANOS = 20_000_000;
 
   private final Scheduler scheduler;
+  private final Runnable onTaskAdded;
   private final Map<Kind, Int2ObjectHashMap<WorkQueue>> queuesByKind = new EnumMap<>(Kind.class);
   private final Int2ObjectHashMap<WorkQueue> messageQueues;
   private final List<WorkQueue> blockedQueues = new ArrayList<>();
   private long nextPollNanos = Long.MAX_VALUE;
+  private int taskCount;
 
-  public WaitingWork(Scheduler scheduler) {
+  public WaitingWork(Scheduler scheduler, Runnable onTaskAdded) {
+    this.onTaskAdded = onTaskAdded;
     this.scheduler = scheduler;
     messageQueues = getQueues(Kind.MESSAGES);
   }
@@ -71,11 +74,20 @@ public final class WaitingWork {
   }
 
   public void add(Kind kind, ActiveStream stream, Task task) {
-    getQueues(kind)
-        .computeIfAbsent(
-            stream.id(), (int _) -> new WorkQueue(scheduler, stream.tenant(), blockedQueues::add))
-        .add(task);
+    onTaskAdded.run();
+    WorkQueue queue = getQueues(kind).get(stream.id());
+    if (queue == null) {
+      queue = new WorkQueue(scheduler, stream.tenant(), blockedQueues::add, () -> taskCount--);
+      getQueues(kind).put(stream.id(), queue);
+    }
+    if (queue.add(task)) {
+      taskCount++;
+    }
     nextPollNanos = Math.min(nextPollNanos, scheduler.getNowNanos() + POLL_INTERVAL_NANOS);
+  }
+
+  public boolean hasTasks() {
+    return taskCount > 0;
   }
 
   public boolean hasBlockedQueues() {
@@ -104,8 +116,9 @@ public final class WaitingWork {
     wakeBlockedQueues();
   }
 
+  /** Empty queues are not worth a turn, and are dropped in any later one. */
   public long getNextPollNanos() {
-    return nextPollNanos;
+    return hasTasks() ? nextPollNanos : Long.MAX_VALUE;
   }
 
   public void failAll(Failure failure) {

@@ -15,13 +15,15 @@ public final class WorkQueue {
   private final Scheduler scheduler;
   private final Tenant tenant;
   private final Consumer<WorkQueue> onBlocked;
+  private final Runnable onTaskRemoved;
   private final Deque<Entry> entries = new ArrayDeque<>();
 
   /** Whether the queue is among its tenant's ready queues, or was passed to {@code onBlocked}. */
   private boolean isListed;
 
   /** {@code onBlocked} must arrange for {@link #wake} to be called. */
-  public WorkQueue(Scheduler scheduler, Tenant tenant, Consumer<WorkQueue> onBlocked) {
+  public WorkQueue(Scheduler scheduler, Tenant tenant, Consumer<WorkQueue> onBlocked, Runnable onTaskRemoved) {
+    this.onTaskRemoved = onTaskRemoved;
     this.scheduler = scheduler;
     this.tenant = tenant;
     this.onBlocked = onBlocked;
@@ -31,17 +33,18 @@ public final class WorkQueue {
     return entries.isEmpty();
   }
 
-  /** Adds a task, or fails it if the tenant has too much work waiting. */
-  public void add(Task task) {
+  /** Adds a task and returns true, or fails it if the tenant has too much work waiting. */
+  public boolean add(Task task) {
     if (task.getSizeBytes() > 0 && !scheduler.hasRoom(tenant, task.getSizeBytes())) {
       task.fail(tenant.explainDelay(scheduler.getNowNanos()));
-      return;
+      return false;
     }
     entries.add(new Entry(task, scheduler.getNowNanos()));
     scheduler.addQueuedBytes(tenant, task.getSizeBytes());
     if (!isListed) {
       wake();
     }
+    return true;
   }
 
   /** Makes a blocked queue ready again. */
@@ -117,6 +120,7 @@ public final class WorkQueue {
   private Task removeFirst() {
     Task task = entries.removeFirst().task();
     scheduler.addQueuedBytes(tenant, -task.getSizeBytes());
+    onTaskRemoved.run();
     return task;
   }
 }

@@ -28,7 +28,7 @@ class SchedulerTest implements Clock {
     List<Tenant> tenants =
         IntStream.rangeClosed(1, tenantCount).mapToObj(this::createTenant).toList();
     tenants.forEach(
-        tenant -> new WorkQueue(scheduler, tenant, _ -> {}).add(new EndlessTask(tenant)));
+        tenant -> new WorkQueue(scheduler, tenant, _ -> {}, () -> {}).add(new EndlessTask(tenant)));
     Tenant other = createTenant(0);
 
     for (int turn = 0; turn < TURN_COUNT; turn++) {
@@ -49,7 +49,7 @@ class SchedulerTest implements Clock {
   void tenantContinuesWithinOneLongCallbackWhileAllSuspensionSlotsAreTaken() {
     List<Tenant> tenants = IntStream.rangeClosed(1, 5).mapToObj(this::createTenant).toList();
     tenants.forEach(
-        tenant -> new WorkQueue(scheduler, tenant, _ -> {}).add(new EndlessTask(tenant)));
+        tenant -> new WorkQueue(scheduler, tenant, _ -> {}, () -> {}).add(new EndlessTask(tenant)));
     Tenant waiting = tenants.getLast();
 
     scheduler.runQueuedWork();
