@@ -14,6 +14,7 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.Limits;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,23 @@ public final class JsonRowReader implements RowReader {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .build();
 
+  private static final JsonFactory PLAIN_FACTORY =
+      FACTORY
+          .rebuild()
+          // Without it, Jackson would decode the bytes, and report no byte offsets.
+          .enable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .build();
+
   private final JsonParser parser;
   private final KeySource keySource;
   private final ExtraFields extraFields;
   private final Advice advice;
   private final RowBuilder builder;
+
+  /** The whole input, if objects and arrays are copied from it instead of being encoded again. */
+  private final byte @Nullable [] plainText;
 
   /** The key of the row that is being read, once it has been found. */
   private @Nullable String key;
@@ -55,11 +68,38 @@ public final class JsonRowReader implements RowReader {
 
   public JsonRowReader(Reader reader, KeySource keySource, ExtraFields extraFields, Advice advice)
       throws IOException {
+    this(FACTORY.createParser(reader), null, keySource, extraFields, advice);
+  }
+
+  private JsonRowReader(
+      JsonParser parser,
+      byte @Nullable [] plainText,
+      KeySource keySource,
+      ExtraFields extraFields,
+      Advice advice)
+      throws IOException {
+    this.parser = parser;
+    this.plainText = plainText;
     this.extraFields = extraFields;
     this.keySource = keySource;
     this.advice = advice;
-    parser = FACTORY.createParser(reader);
     builder = new RowBuilder(advice);
+  }
+
+  /**
+   * Returns a faster reader, or null unless {@code text} is ASCII without escapes. It yields the
+   * same rows, and refuses the same inputs, but its errors may differ.
+   */
+  public static @Nullable JsonRowReader tryOpenPlain(
+      byte[] text, KeySource keySource, ExtraFields extraFields, Advice advice) throws IOException {
+    for (byte character : text) {
+      if (character <= 0 || character == '\\') {
+        return null;
+      }
+    }
+    // A shared factory would retain thousands of field names, of any length.
+    return new JsonRowReader(
+        PLAIN_FACTORY.copy().createParser(text), text, keySource, extraFields, advice);
   }
 
   @Override
@@ -209,6 +249,10 @@ public final class JsonRowReader implements RowReader {
   private byte[] readPayload() throws IOException {
     if (parser.hasToken(JsonToken.VALUE_STRING)) {
       return builder.checkText(parser.getText()).getBytes(UTF_8);
+    } else if (plainText != null && parser.currentToken().isStructStart()) {
+      int start = getTokenOffset();
+      parser.skipChildren();
+      return removeWhitespace(plainText, start, getTokenOffset() + 1);
     }
     copyTokens();
     return builder.takeJson();
@@ -227,18 +271,44 @@ public final class JsonRowReader implements RowReader {
 
   /** Returns the current object without whitespace, and reads its key and its sequence. */
   private byte[] copyRow(@Nullable String keyPath) throws IOException {
+    int start = getTokenOffset();
     copyObject(keyPath, extraFields.sequencePath(), extraFields.epochPath());
-    return builder.takeJson();
+    return plainText == null
+        ? builder.takeJson()
+        : removeWhitespace(plainText, start, getTokenOffset() + 1);
+  }
+
+  private int getTokenOffset() {
+    return (int) parser.currentTokenLocation().getByteOffset();
+  }
+
+  /** The range must be valid JSON without escapes, so each quote starts or ends a string. */
+  private static byte[] removeWhitespace(byte[] text, int start, int end) {
+    byte[] json = new byte[end - start];
+    int length = 0;
+    boolean isInString = false;
+    for (int index = start; index < end; index++) {
+      byte character = text[index];
+      isInString ^= character == '"';
+      if (character > ' ' || isInString) {
+        json[length++] = character;
+      }
+    }
+    return length == json.length ? json : Arrays.copyOf(json, length);
   }
 
   /** A field's name may itself contain dots, so each name is matched against the rest of a path. */
   private void copyObject(
       @Nullable String keyPath, @Nullable String sequencePath, @Nullable String epochPath)
       throws IOException {
-    JsonGenerator generator = builder.getGenerator();
-    generator.writeStartObject();
+    JsonGenerator generator = plainText == null ? builder.getGenerator() : null;
+    if (generator != null) {
+      generator.writeStartObject();
+    }
     for (String name; (name = parser.nextFieldName()) != null; ) {
-      generator.writeFieldName(builder.checkText(name));
+      if (generator != null) {
+        generator.writeFieldName(builder.checkText(name));
+      }
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       if (name.equals(keyPath)) {
         readKey(name);
@@ -252,13 +322,17 @@ public final class JsonRowReader implements RowReader {
       String innerKeyPath = isObject ? findInnerPath(keyPath, name) : null;
       String innerSequencePath = isObject ? findInnerPath(sequencePath, name) : null;
       String innerEpochPath = isObject ? findInnerPath(epochPath, name) : null;
-      if (innerKeyPath == null && innerSequencePath == null && innerEpochPath == null) {
+      if (innerKeyPath != null || innerSequencePath != null || innerEpochPath != null) {
+        copyObject(innerKeyPath, innerSequencePath, innerEpochPath);
+      } else if (generator != null) {
         copyTokens();
       } else {
-        copyObject(innerKeyPath, innerSequencePath, innerEpochPath);
+        parser.skipChildren();
       }
     }
-    generator.writeEndObject();
+    if (generator != null) {
+      generator.writeEndObject();
+    }
   }
 
   /** Returns the part of {@code path} that lies inside the field {@code name}, or null. */

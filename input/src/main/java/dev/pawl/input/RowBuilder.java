@@ -99,7 +99,7 @@ final class RowBuilder implements Closeable {
   /** Parses the text of the field or column {@code name} as a message's sequence or its epoch. */
   long parseSequence(String name, String text) {
     try {
-      if (!text.isEmpty() && text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+      if (!text.isEmpty() && hasOnlyDigits(text)) {
         return Long.parseLong(text);
       }
     } catch (NumberFormatException e) {
@@ -107,6 +107,15 @@ final class RowBuilder implements Closeable {
     }
     throw createError(
         "field \"%s\" must be an integer from 0 to %d".formatted(name, Long.MAX_VALUE));
+  }
+
+  private static boolean hasOnlyDigits(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return true;
   }
 
   PawlException createError(String cause) {

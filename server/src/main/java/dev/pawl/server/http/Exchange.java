@@ -90,9 +90,10 @@ final class Exchange implements AutoCloseable {
     this.connections = connections;
     this.bodyBytes = bodyBytes;
     request = connection.readHead(System.nanoTime() + READ_TIMEOUT_NANOS);
+    String target = request.uri();
     uri =
         new QueryStringDecoder(
-            ABSOLUTE_FORM_PREFIX.matcher(request.uri()).replaceFirst("/"), ISO_8859_1);
+            target.startsWith("/") ? target : ABSOLUTE_FORM_PREFIX.matcher(target).replaceFirst("/"), ISO_8859_1);
     isAwaitingContinue = HttpUtil.is100ContinueExpected(request);
     isReusable = HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess();
   }
@@ -130,17 +131,21 @@ final class Exchange implements AutoCloseable {
       throw Problems.createInvalidArgument(
           "malformed request: " + request.decoderResult().cause().getMessage());
     }
-    if (request.uri().chars().anyMatch(character -> character > '~')) {
-      throw Problems.createInvalidArgument("the URL must percent-encode characters outside ASCII");
+    for (int index = 0; index < request.uri().length(); index++) {
+      if (request.uri().charAt(index) > '~') {
+        throw Problems.createInvalidArgument("the URL must percent-encode characters outside ASCII");
+      }
     }
     try {
       uri.parameters().forEach(this::addQueryParameter);
-      return Stream.of(uri.rawPath().split("/", -1))
-          .map(
-              segment ->
-                  QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), ISO_8859_1))
-          .map(Exchange::decodeUtf8)
-          .toList();
+      String[] segments = uri.rawPath().split("/", -1);
+      for (int index = 0; index < segments.length; index++) {
+        if (segments[index].indexOf('%') >= 0) {
+          String escaped = segments[index].replace("+", "%2B");
+          segments[index] = decodeUtf8(QueryStringDecoder.decodeComponent(escaped, ISO_8859_1));
+        }
+      }
+      return List.of(segments);
     } catch (IllegalArgumentException | MalformedDataException e) {
       throw Problems.createInvalidArgument("malformed URL: " + e.getMessage());
     }
@@ -353,7 +358,7 @@ final class Exchange implements AutoCloseable {
   }
 
   private static String getOnlyValue(List<String> values, String description) {
-    if (values.stream().distinct().count() > 1) {
+    if (values.size() > 1 && values.stream().distinct().count() > 1) {
       throw Problems.createInvalidArgument(description + " has several values");
     }
     return values.getFirst();

@@ -37,9 +37,21 @@ final class MessageParser {
   /** Returns every message, or throws a {@link PawlException} for the first invalid one. */
   static List<InputRow> parseMessages(byte[] body, KeySource keySource, ExtraFields extraFields)
       throws IOException {
-    List<InputRow> messages = new ArrayList<>();
+    RowReader plain = JsonRowReader.tryOpenPlain(body, keySource, extraFields, ADVICE);
+    if (plain != null) {
+      try {
+        return readMessages(plain);
+      } catch (PawlException _) {
+        // The general reader words every refusal, so that none depends on the body's characters.
+      }
+    }
     Reader text = InputText.decode(new ByteArrayInputStream(body), UTF_8);
-    try (RowReader reader = new JsonRowReader(text, keySource, extraFields, ADVICE)) {
+    return readMessages(new JsonRowReader(text, keySource, extraFields, ADVICE));
+  }
+
+  private static List<InputRow> readMessages(RowReader reader) throws IOException {
+    List<InputRow> messages = new ArrayList<>();
+    try (reader) {
       for (InputRow row; (row = reader.readRow()) != null; ) {
         if (messages.size() == MAX_MESSAGES) {
           throw new PawlException(

@@ -88,8 +88,12 @@ record Route(
    * so none can be met. A read may ignore those that only save a transfer.
    */
   @Nullable String findPrecondition(Exchange exchange) {
-    return (isRead() ? READ_PRECONDITIONS : WRITE_PRECONDITIONS)
-        .stream().filter(exchange::hasHeader).findFirst().orElse(null);
+    for (String header : isRead() ? READ_PRECONDITIONS : WRITE_PRECONDITIONS) {
+      if (exchange.hasHeader(header)) {
+        return header;
+      }
+    }
+    return null;
   }
 
   /** Returns the values of the path's parameters, or null if the path does not match. */
@@ -97,13 +101,17 @@ record Route(
     if (path.size() != segments.size()) {
       return null;
     }
+    // The routes differ most in their last segments.
+    for (int index = path.size() - 1; index >= 0; index--) {
+      if (!segments.get(index).startsWith("{") && !segments.get(index).equals(path.get(index))) {
+        return null;
+      }
+    }
     Map<String, String> parameters = new HashMap<>();
     for (int index = 0; index < path.size(); index++) {
       String segment = segments.get(index);
       if (segment.startsWith("{")) {
         parameters.put(segment.substring(1, segment.length() - 1), path.get(index));
-      } else if (!segment.equals(path.get(index))) {
-        return null;
       }
     }
     return parameters;

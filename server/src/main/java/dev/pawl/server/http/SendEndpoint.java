@@ -98,7 +98,10 @@ final class SendEndpoint {
                 sequenceField == null
                     ? ExtraFields.NONE
                     : ExtraFields.ofSequence(sequenceField, epochField));
-    List<StreamMessage> messages = rows.stream().map(row -> createMessage(streamId, row)).toList();
+    List<StreamMessage> messages = new ArrayList<>(rows.size());
+    for (InputRow row : rows) {
+      messages.add(createMessage(streamId, row));
+    }
     if (idempotencyKey != null && messages.stream().anyMatch(StreamMessage::hasSequence)) {
       throw Problems.createInvalidArgument(
           "a request has either sequences or the header " + IDEMPOTENCY_KEY_HEADER + ", not both");
@@ -118,10 +121,12 @@ final class SendEndpoint {
       List<Message> verbatim = MessageParser.restoreWhitespace(body, rows);
       results = PawlClient.await(producer.sendIdempotent(streamId, idempotencyKey, verbatim));
     }
-    Target target = new Target(tenant, stream, streamId, null);
-    results = results.stream().map(result -> target.confirmResult(result, client)).toList();
-    if (haveSequences(rows)) {
-      reportRepeatedStreams(client, Collections.nCopies(results.size(), target), results);
+    if (hasFailure(results)) {
+      Target target = new Target(tenant, stream, streamId, null);
+      results = results.stream().map(result -> target.confirmResult(result, client)).toList();
+      if (haveSequences(rows)) {
+        reportRepeatedStreams(client, Collections.nCopies(results.size(), target), results);
+      }
     }
     exchange.respond(createResponse(results, idempotencyKey != null || haveSequences(rows)));
   }
@@ -221,7 +226,16 @@ final class SendEndpoint {
   }
 
   private static boolean haveSequences(List<InputRow> rows) {
-    return rows.stream().allMatch(row -> row.messageSequence() != Sources.NO_SEQUENCE);
+    for (InputRow row : rows) {
+      if (row.messageSequence() == Sources.NO_SEQUENCE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasFailure(List<SendResult> results) {
+    return countResults(results, SendStatus.REJECTED) + countResults(results, SendStatus.UNKNOWN) > 0;
   }
 
   private static List<InputRow> readRows(
@@ -272,15 +286,16 @@ final class SendEndpoint {
 
   /** A problem's code says what effect the request had, and its status whether to repeat it. */
   static FullHttpResponse createResponse(List<SendResult> results, boolean isIdempotent) {
-    ObjectNode counts =
-        Responses.createObject()
-            .put("applied", countResults(results, SendStatus.APPLIED))
-            .put("duplicates", countResults(results, SendStatus.DUPLICATE));
+    int appliedCount = countResults(results, SendStatus.APPLIED);
+    int duplicateCount = countResults(results, SendStatus.DUPLICATE);
+    if (!hasFailure(results)) {
+      return Responses.createText(
+          HttpResponseStatus.OK,
+          "application/json",
+          "{\"applied\":" + appliedCount + ",\"duplicates\":" + duplicateCount + "}\n");
+    }
     List<Integer> rejectedIndexes = findIndexes(results, SendStatus.REJECTED);
     List<Integer> unknownIndexes = findIndexes(results, SendStatus.UNKNOWN);
-    if (rejectedIndexes.isEmpty() && unknownIndexes.isEmpty()) {
-      return Responses.createJson(counts);
-    }
     int firstIndex =
         unknownIndexes.isEmpty()
             ? findCauseIndex(results, rejectedIndexes)
@@ -297,7 +312,7 @@ final class SendEndpoint {
             ? Problems.describeProblem(status, "PARTIALLY_APPLIED", detail)
                 .put("cause_code", cause.code().name())
             : Problems.describeProblem(status, cause.code().name(), detail);
-    problem.setAll(counts);
+    problem.put("applied", appliedCount).put("duplicates", duplicateCount);
     rejectedIndexes.forEach(problem.putArray("rejected_indexes")::add);
     ArrayNode rejectedCodes = problem.putArray("rejected_codes");
     rejectedIndexes.forEach(
