@@ -535,8 +535,10 @@ public final class Admin {
 
   /** Reads an instance linearizably, or fails with {@link ErrorCode#NOT_FOUND}. */
   public Instance getInstance(String tenant, String stream, String module, String key) {
-    int streamId = findStreamId(tenant, stream);
-    return call(getPartition(streamId, key), new GetInstance(streamId, module, key));
+    return client.readStream(
+        tenant,
+        stream,
+        streamId -> call(getPartition(streamId, key), new GetInstance(streamId, module, key)));
   }
 
   /**

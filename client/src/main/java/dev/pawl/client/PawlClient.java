@@ -6,6 +6,7 @@ import dev.pawl.client.internal.transport.Call;
 import dev.pawl.client.internal.transport.ClusterBinding;
 import dev.pawl.client.internal.transport.Connection;
 import dev.pawl.client.internal.transport.LinkQuality;
+import dev.pawl.client.internal.transport.RecentStreamIds;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.RoutedCallEnvironment;
 import dev.pawl.client.internal.transport.Router;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ public final class PawlClient implements AutoCloseable {
 
   private final Duration timeout;
   private final Router router;
+  private final RecentStreamIds recentIds;
   private final StreamFinder streamFinder;
   private final StreamResolver streamResolver;
   private final ClusterBinding binding;
@@ -80,7 +83,8 @@ public final class PawlClient implements AutoCloseable {
     activeCalls = ConcurrentHashMap.newKeySet();
     isClosed = new AtomicBoolean();
     delegation = null;
-    streamFinder = new StreamFinder(this, timeout);
+    recentIds = new RecentStreamIds(System::nanoTime);
+    streamFinder = new StreamFinder(this, recentIds, timeout);
     router =
         new Router(
             options,
@@ -99,7 +103,8 @@ public final class PawlClient implements AutoCloseable {
     router = shared.router;
     streamResolver = shared.streamResolver;
     this.delegation = delegation;
-    streamFinder = new StreamFinder(this, timeout);
+    recentIds = shared.recentIds;
+    streamFinder = new StreamFinder(this, recentIds, timeout);
   }
 
   /** Connects, and waits until one of the addresses has answered with the routing table. */
@@ -226,6 +231,11 @@ public final class PawlClient implements AutoCloseable {
   /** Looks a stream up. This also works while the catalog has no leader, if a partition has one. */
   public StreamDefinition findStream(String tenant, String stream) {
     return streamFinder.findStream(tenant, stream);
+  }
+
+  /** See {@link StreamFinder#readStream}. */
+  <T> T readStream(String tenant, String stream, IntFunction<T> read) {
+    return streamFinder.readStream(tenant, stream, read);
   }
 
   /**

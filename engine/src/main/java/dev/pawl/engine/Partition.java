@@ -49,7 +49,12 @@ final class Partition implements StateMachine {
   private long lastSweepNanos;
   private long lastRemovalCheckNanos;
 
-  Partition(int id, Replica groupReplica, LoopServices loop, TurnSchedule schedule, Consumer<Partition> onClosed) {
+  Partition(
+      int id,
+      Replica groupReplica,
+      LoopServices loop,
+      TurnSchedule schedule,
+      Consumer<Partition> onClosed) {
     this.id = id;
     slot = schedule.add(this);
     replica = new ActivatingReplica(groupReplica, slot::activate);

@@ -6,6 +6,7 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,7 +56,7 @@ class ActivePartitionsTest {
 
   @Test
   void busyLoopSpreadsItsPollsOverTheInterval() {
-    long intervalMillis = TimeUnit.NANOSECONDS.toMillis(TurnSchedule.POLL_INTERVAL_NANOS);
+    long intervalMillis = Duration.ofNanos(TurnSchedule.POLL_INTERVAL_NANOS).toMillis();
     for (int millis = 0; millis < intervalMillis / 2; millis++) {
       fixture.pauseMillis(1);
     }

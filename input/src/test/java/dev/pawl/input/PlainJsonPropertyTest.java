@@ -36,7 +36,9 @@ class PlainJsonPropertyTest {
         int index = random.nextInt(text.length());
         int source = random.nextInt(MUTATIONS.length());
         text.replace(
-            index, index + random.nextInt(2), MUTATIONS.substring(source, source + random.nextInt(2)));
+            index,
+            index + random.nextInt(2),
+            MUTATIONS.substring(source, source + random.nextInt(2)));
       }
       acceptedCount += compareReaders(text.toString());
     }
@@ -73,7 +75,9 @@ class PlainJsonPropertyTest {
     int acceptedCount = 0;
     for (KeySource source :
         List.of(
-            new KeySource.Envelope(), new KeySource.Field("key"), new KeySource.Field("payload.a"))) {
+            new KeySource.Envelope(),
+            new KeySource.Field("key"),
+            new KeySource.Field("payload.a"))) {
       ExtraFields fields =
           source instanceof KeySource.Envelope
               ? ExtraFields.ofEnvelope(false)
@@ -117,7 +121,8 @@ class PlainJsonPropertyTest {
           case 1 -> "[" + join(() -> createValue(depth - 1), ",") + choose("]", " ]");
           default ->
               "{"
-                  + join(() -> choose("\"a\":", " \"b c\" :", "\"\":") + createValue(depth - 1), ",")
+                  + join(
+                      () -> choose("\"a\":", " \"b c\" :", "\"\":") + createValue(depth - 1), ",")
                   + choose("}", "\n}");
         };
     return choose("", "", " ", "\t") + value + choose("", "", " ", "\r\n");

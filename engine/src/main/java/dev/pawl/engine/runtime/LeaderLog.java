@@ -82,7 +82,7 @@ public final class LeaderLog {
       Scheduler scheduler,
       Clock clock,
       EngineMetrics metrics,
- Runnable onPendingWork) {
+      Runnable onPendingWork) {
     this.onPendingWork = onPendingWork;
     this.replica = replica;
     this.state = state;
@@ -494,12 +494,12 @@ public final class LeaderLog {
       proposalListener.accept(payload, replica.propose(payload));
     }
     for (GatedAction action : awaitingCommit) {
- replica.afterCommit(action);
-}
+      replica.afterCommit(action);
+    }
     awaitingCommit.clear();
     for (GatedAction action : awaitingConfirmation) {
- replica.afterConfirmedCommit(action);
-}
+      replica.afterConfirmedCommit(action);
+    }
     awaitingConfirmation.clear();
   }
 

@@ -22,7 +22,8 @@ public final class WorkQueue {
   private boolean isListed;
 
   /** {@code onBlocked} must arrange for {@link #wake} to be called. */
-  public WorkQueue(Scheduler scheduler, Tenant tenant, Consumer<WorkQueue> onBlocked, Runnable onTaskRemoved) {
+  public WorkQueue(
+      Scheduler scheduler, Tenant tenant, Consumer<WorkQueue> onBlocked, Runnable onTaskRemoved) {
     this.onTaskRemoved = onTaskRemoved;
     this.scheduler = scheduler;
     this.tenant = tenant;

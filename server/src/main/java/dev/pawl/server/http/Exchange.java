@@ -42,7 +42,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +92,10 @@ final class Exchange implements AutoCloseable {
     String target = request.uri();
     uri =
         new QueryStringDecoder(
-            target.startsWith("/") ? target : ABSOLUTE_FORM_PREFIX.matcher(target).replaceFirst("/"), ISO_8859_1);
+            target.startsWith("/")
+                ? target
+                : ABSOLUTE_FORM_PREFIX.matcher(target).replaceFirst("/"),
+            ISO_8859_1);
     isAwaitingContinue = HttpUtil.is100ContinueExpected(request);
     isReusable = HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess();
   }
@@ -133,7 +135,8 @@ final class Exchange implements AutoCloseable {
     }
     for (int index = 0; index < request.uri().length(); index++) {
       if (request.uri().charAt(index) > '~') {
-        throw Problems.createInvalidArgument("the URL must percent-encode characters outside ASCII");
+        throw Problems.createInvalidArgument(
+            "the URL must percent-encode characters outside ASCII");
       }
     }
     try {

@@ -235,7 +235,8 @@ final class SendEndpoint {
   }
 
   private static boolean hasFailure(List<SendResult> results) {
-    return countResults(results, SendStatus.REJECTED) + countResults(results, SendStatus.UNKNOWN) > 0;
+    return countResults(results, SendStatus.REJECTED) + countResults(results, SendStatus.UNKNOWN)
+        > 0;
   }
 
   private static List<InputRow> readRows(

@@ -3,6 +3,7 @@ package dev.pawl.client.internal.transport;
 import static dev.pawl.client.PawlClient.await;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.client.Delegation;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
@@ -14,6 +15,7 @@ import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Resolves a stream's name, also while the catalog has no leader. Thread-safe.
@@ -26,17 +28,66 @@ public final class StreamFinder {
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(500);
 
   private final PawlClient client;
+  private final RecentStreamIds recentIds;
   private final Duration timeout;
 
   /** The index of the slice to ask next. It changes only when a partition does not answer. */
   private volatile int nextIndex;
 
-  public StreamFinder(PawlClient client, Duration timeout) {
+  public StreamFinder(PawlClient client, RecentStreamIds recentIds, Duration timeout) {
     this.client = client;
+    this.recentIds = recentIds;
     this.timeout = timeout;
   }
 
+  /**
+   * Returns the result of {@code read}, which must have no effect, for the stream's id. It first
+   * tries a recent id. Ids are never reused, and every partition refuses that of a removed stream
+   * before the removal, or the creation of a namesake, succeeds.
+   */
+  public <T> T readStream(String tenant, String stream, IntFunction<T> read) {
+    RecentStreamIds.Entry recent = recentIds.find(createName(tenant, stream));
+    if (recent == null) {
+      return read.apply(findStream(tenant, stream).id());
+    }
+    try {
+      T result = read.apply(recent.streamId());
+      if (recentIds.isRecent(recent)) {
+        return result;
+      }
+    } catch (PawlException e) {
+      if (Retries.isRetriable(e.getCode())) {
+        throw e;
+      }
+      int streamId = findStream(tenant, stream).id();
+      if (streamId == recent.streamId()) {
+        throw e;
+      }
+      return read.apply(streamId);
+    }
+    return read.apply(findStream(tenant, stream).id());
+  }
+
   public StreamDefinition findStream(String tenant, String stream) {
+    RecentStreamIds.Name name = createName(tenant, stream);
+    long startNanos = recentIds.readClockNanos();
+    try {
+      StreamDefinition found = fetchStream(tenant, stream);
+      recentIds.add(name, new RecentStreamIds.Entry(found.id(), startNanos));
+      return found;
+    } catch (PawlException e) {
+      recentIds.remove(name);
+      throw e;
+    }
+  }
+
+  private RecentStreamIds.Name createName(String tenant, String stream) {
+    Delegation delegation = client.findDelegation();
+    return new RecentStreamIds.Name(
+        delegation == null ? null : delegation.getTokenId(), tenant, stream);
+  }
+
+  private StreamDefinition fetchStream(String tenant, String stream) {
     DescribeStream describe = new DescribeStream(tenant, stream);
     try {
       return await(
