@@ -11,12 +11,14 @@ import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
+import dev.pawl.protocol.CatalogBackup.SavedToken;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
@@ -24,10 +26,10 @@ import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.RestoreItems;
 import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
 import dev.pawl.protocol.PartitionRequest.SkipCounters;
+import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
-import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import dev.pawl.server.local.Polling;
@@ -682,11 +684,17 @@ class BackupRacesTest {
     run("tenant", "remove", "acme");
     int firstTenantId = beginRestore("acme", 1).firstTenantId();
     for (int start = 0; start < 220_000; start += 10_000) {
-      List<byte[]> binaries =
+      List<SavedToken> tokens =
           IntStream.range(start, start + 10_000)
-              .mapToObj(value -> new WireWriter().writeInt(value).toByteArray())
+              .mapToObj("%064d"::formatted)
+              .map(
+                  hash ->
+                      new SavedToken(
+                          new Token(
+                              hash.substring(48), "acme", Principal.Role.SEND, 0, null, false),
+                          hash))
               .toList();
-      access.callCatalog(new RestoreObjects(firstTenantId, binaries, List.of(), List.of()));
+      access.callCatalog(new RestoreObjects(firstTenantId, List.of(), List.of(), tokens));
     }
 
     assertThat(backups.restoreBackup(access, id, "acme")).isOne();

@@ -113,7 +113,8 @@ final class ModuleFixture {
               target.configBytes(),
               0,
               Version.INFERRED,
-              /* declaresLayout= */ false);
+              /* declaresLayout= */ false,
+              0);
     }
     if (version != null) {
       addVersion(version);

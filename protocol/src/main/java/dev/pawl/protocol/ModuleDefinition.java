@@ -35,6 +35,8 @@ public record ModuleDefinition(
    * @param oldestLayout the version takes the states from this layout to its own, and converts the
    *     older ones; or {@link #INFERRED}
    * @param declaresLayout whether the binary exports {@code state_version}
+   * @param loadedBytes the memory of its compiled form on the node that validated it, or 0 if an
+   *     earlier release did
    */
   public record Version(
       int number,
@@ -50,13 +52,17 @@ public record ModuleDefinition(
       int configBytes,
       int expiredCount,
       int oldestLayout,
-      boolean declaresLayout) {
+      boolean declaresLayout,
+      long loadedBytes) {
     /**
      * The {@code oldestLayout} of a binary that was deployed before {@link
      * ClusterFeature#DECLARED_LAYOUTS}. Its layout is the number of the version that introduced
      * that form, and whose {@code on_upgrade} produces it.
      */
     public static final int INFERRED = 0;
+
+    /** Compiled code takes up to about this multiple of a compiler's binary. */
+    private static final int CODE_EXPANSION_FACTOR = 4;
 
     /** Creates a version that has an inferred layout and no configuration. */
     public Version(
@@ -83,7 +89,8 @@ public record ModuleDefinition(
           0,
           0,
           INFERRED,
-          /* declaresLayout= */ false);
+          /* declaresLayout= */ false,
+          0);
     }
 
     public CodeId getCodeId() {
@@ -96,6 +103,10 @@ public record ModuleDefinition(
         return List.of();
       }
       return configBytes == 0 ? List.of(sha256) : List.of(sha256, configSha256);
+    }
+
+    public long estimateLoadedBytes() {
+      return loadedBytes > 0 ? loadedBytes : (long) CODE_EXPANSION_FACTOR * sizeBytes + imageBytes;
     }
 
     public boolean isExpired() {
@@ -121,7 +132,8 @@ public record ModuleDefinition(
           0,
           count,
           oldestLayout,
-          declaresLayout);
+          declaresLayout,
+          0);
     }
 
     /** Returns an unforced version with the same code and layouts. */
@@ -140,7 +152,8 @@ public record ModuleDefinition(
           configBytes,
           expiredCount,
           oldestLayout,
-          declaresLayout);
+          declaresLayout,
+          loadedBytes);
     }
 
     public boolean isRollback() {

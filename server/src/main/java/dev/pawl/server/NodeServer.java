@@ -1,6 +1,7 @@
 package dev.pawl.server;
 
 import dev.pawl.control.ControlConfig;
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.engine.runtime.EngineConfig;
@@ -195,6 +196,10 @@ public final class NodeServer implements AutoCloseable {
         loops.size(),
         config.resources().memoryBytes() / Resources.MIB,
         config.dataDirectory());
+  }
+
+  Catalog getCatalog() {
+    return node.getCatalog();
   }
 
   private void runMaintenance() {

@@ -2,6 +2,7 @@ package dev.pawl.server;
 
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.local.Ports;
@@ -63,6 +64,10 @@ final class FixtureNode implements AutoCloseable {
 
   PawlClient connect(String token) {
     return PawlClient.connect(getClientOptions(token));
+  }
+
+  Catalog getCatalog() {
+    return server.getCatalog();
   }
 
   void setEpochMillis(long epochMillis) {

@@ -38,8 +38,10 @@ import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.server.local.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,15 +82,20 @@ class FormatFixtureTest {
 
   @ParameterizedTest
   @CsvSource({
-    "format-1.zip, 1, false",
-    "format-2.zip, 2, false",
-    "cluster-version-3.zip, 2, true",
-    "release-0.2.0.zip, 2, true"
+    "format-1.zip, 1, false, false",
+    "format-1.zip, 1, false, true",
+    "format-2.zip, 2, false, false",
+    "cluster-version-3.zip, 2, true, false",
+    "release-0.2.0.zip, 2, true, false",
+    "release-0.2.0.zip, 2, true, true"
   })
-  void readsEverythingThatWasStored(String archive, int formatVersion, boolean hasScript)
-      throws IOException {
+  void readsEverythingThatWasStored(
+      String archive, int formatVersion, boolean hasScript, boolean isUpgraded) throws IOException {
     FormatFixture.extractArchive(archive, directory);
     checkOnlyFirstPhaseIsFlushed();
+    if (isUpgraded) {
+      upgradeCluster();
+    }
     try (FixtureNode node = new FixtureNode(directory);
         PawlClient operator = node.connect(FixtureNode.OPERATOR_TOKEN)) {
       client = operator;
@@ -108,14 +115,40 @@ class FormatFixtureTest {
     }
   }
 
-  private void checkOnlyFirstPhaseIsFlushed() throws IOException {
-    StringBuilder content = new StringBuilder();
-    for (Path file : FormatFixture.listFiles(directory.resolve("data/state"))) {
-      content.append(Files.readString(file, ISO_8859_1));
+  /** Returns once the store has no binary left, so that the next start reads rows without them. */
+  private void upgradeCluster() throws IOException {
+    try (FixtureNode node = new FixtureNode(directory);
+        PawlClient operator = node.connect(FixtureNode.OPERATOR_TOKEN)) {
+      operator.getAdmin().upgradeCluster(false);
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1), () -> node.getCatalog().getBinaries().isEmpty()))
+          .isTrue();
+      operator.getAdmin().createTenant("after-the-upgrade");
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1), () -> readStateFiles().contains("after-the-upgrade")))
+          .isTrue();
+      operator.getAdmin().removeTenant("after-the-upgrade");
     }
-    assertThat(content)
+  }
+
+  private void checkOnlyFirstPhaseIsFlushed() throws IOException {
+    assertThat(readStateFiles())
         .contains("flushed-small", "flushed-large", "flushed-batch")
         .doesNotContain(LOGGED);
+  }
+
+  private String readStateFiles() throws IOException {
+    StringBuilder content = new StringBuilder();
+    for (Path file : FormatFixture.listFiles(directory.resolve("data/state"))) {
+      try {
+        content.append(Files.readString(file, ISO_8859_1));
+      } catch (NoSuchFileException _) {
+        // A merge of the running node has replaced it.
+      }
+    }
+    return content.toString();
   }
 
   private void checkTenants(FixtureNode node) throws IOException {

@@ -70,7 +70,7 @@ final class BlobDownloader {
     if (catalog.findBinary(sha256) != null) {
       likelyIds.add(nodeId);
     }
-    // A new blob is on the catalog's voters, and an older one on its keepers.
+    // The leader has a new blob in memory, and is known to be up.
     likelyIds.add(firstSourceId);
     likelyIds.add(catalogCopy.getLeaderId());
     likelyIds.addAll(StreamHosts.listKeeperIds(catalog, sha256));

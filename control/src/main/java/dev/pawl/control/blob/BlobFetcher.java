@@ -1,17 +1,17 @@
 package dev.pawl.control.blob;
 
 import dev.pawl.control.blob.BlobDownloader.Outcome;
+import dev.pawl.control.blob.StreamHosts.Need;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.blob.BlobStore;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,17 +39,18 @@ final class BlobFetcher {
   private final BlobDownloader downloader;
   private final Predicate<String> isNeeded;
   private final Consumer<String> onEnded;
-  private final TaskLimiter backgroundTasks = new TaskLimiter(MAX_RUNNING_COUNT);
+  private final TaskLimiter spareTasks = new TaskLimiter(MAX_RUNNING_COUNT / 2);
+  private final TaskLimiter hostedTasks = new TaskLimiter(MAX_RUNNING_COUNT);
   private final TaskLimiter awaitedTasks = new TaskLimiter(MAX_RUNNING_COUNT);
   private final Map<String, Fetch> fetchesByHash = new HashMap<>();
 
   /** The needed blobs that the node lacks, and whose first fetch has not ended. */
-  private final Set<String> untriedHashes = new HashSet<>();
+  private final Map<String, Need> untriedNeedsByHash = new HashMap<>();
 
   /** The other needed blobs that it lacks, in the order of their last attempts. */
   private final Map<String, Outcome> failuresByHash = new LinkedHashMap<>();
 
-  private volatile boolean hasUntriedBlobs;
+  private final AtomicInteger untriedHostedCount = new AtomicInteger();
 
   BlobFetcher(
       BlobStore store,
@@ -67,14 +68,14 @@ final class BlobFetcher {
     timers.schedule(
         Math.max(MIN_RETRY_INTERVAL_MILLIS, clusterMillis),
         () -> {
-          retryFailures(MAX_RUNNING_COUNT - fetchesByHash.size() / 2);
+          retryFailures(hostedTasks.getFreeCount());
           scheduleRetries(timers, catalog);
         });
   }
 
   /** Thread-safe. */
-  boolean hasUntriedBlobs() {
-    return hasUntriedBlobs;
+  boolean hasUntriedHostedBlobs() {
+    return untriedHostedCount.get() > 0;
   }
 
   boolean isPending(String sha256) {
@@ -82,22 +83,28 @@ final class BlobFetcher {
   }
 
   boolean isUntried(String sha256) {
-    return untriedHashes.contains(sha256);
+    return untriedNeedsByHash.containsKey(sha256);
   }
 
   Map<String, Outcome> getFailures() {
     return failuresByHash;
   }
 
-  /** Says whether the node needs a blob and lacks it. */
-  void setMissing(String sha256, boolean isMissing) {
-    if (!isMissing) {
+  /** Takes the need for a blob that the node lacks, or {@link Need#NONE} for any other blob. */
+  void setUnmetNeed(String sha256, Need need) {
+    if (need == Need.NONE) {
       failuresByHash.remove(sha256);
-      untriedHashes.remove(sha256);
-    } else if (!failuresByHash.containsKey(sha256) && untriedHashes.add(sha256)) {
-      fetchInBackground(sha256);
+    } else if (failuresByHash.containsKey(sha256)) {
+      return;
     }
-    hasUntriedBlobs = !untriedHashes.isEmpty();
+    Need previous =
+        need == Need.NONE
+            ? untriedNeedsByHash.remove(sha256)
+            : untriedNeedsByHash.put(sha256, need);
+    untriedHostedCount.addAndGet((need == Need.HOSTED ? 1 : 0) - (previous == Need.HOSTED ? 1 : 0));
+    if (need != Need.NONE && need != previous) {
+      submitFetch(sha256, need == Need.HOSTED ? hostedTasks : spareTasks);
+    }
   }
 
   /** Fetches a blob ahead of the background's, unless the node has an intact copy. */
@@ -106,37 +113,36 @@ final class BlobFetcher {
     fetch.waiters.add(onFetched);
     fetch.firstSourceId = firstSourceId;
     if (fetch.waiters.size() == 1) {
-      awaitedTasks.submit(onFinished -> start(fetch, onFinished));
+      submitFetch(sha256, awaitedTasks);
     }
   }
 
   private void retryFailures(int maxCount) {
     failuresByHash.keySet().stream()
         .filter(sha256 -> !fetchesByHash.containsKey(sha256))
-        .limit(Math.max(maxCount, 0))
+        .limit(maxCount)
         .toList()
-        .forEach(this::fetchInBackground);
+        .forEach(sha256 -> submitFetch(sha256, hostedTasks));
   }
 
-  private void fetchInBackground(String sha256) {
-    Fetch fetch = new Fetch(sha256);
-    if (fetchesByHash.putIfAbsent(sha256, fetch) == null) {
-      backgroundTasks.submit(onFinished -> start(fetch, onFinished));
-    }
+  /** A fetch that waits in several queues starts from the first that reaches it. */
+  private void submitFetch(String sha256, TaskLimiter tasks) {
+    Fetch fetch = fetchesByHash.computeIfAbsent(sha256, Fetch::new);
+    tasks.submit(onFinished -> start(fetch, onFinished));
   }
 
   private void start(Fetch fetch, Runnable onFinished) {
     String sha256 = fetch.sha256;
     if (fetch.isStarted) {
       onFinished.run();
-    } else if (fetch.waiters.isEmpty()
-        && !untriedHashes.contains(sha256)
-        && !failuresByHash.containsKey(sha256)) {
+      return;
+    }
+    fetch.isStarted = true;
+    if (fetch.waiters.isEmpty() && !isUntried(sha256) && !failuresByHash.containsKey(sha256)) {
       fetchesByHash.remove(sha256);
       onEnded.accept(sha256);
       onFinished.run();
     } else {
-      fetch.isStarted = true;
       Consumer<Outcome> onOutcome =
           outcome -> {
             finish(fetch, outcome);
@@ -159,11 +165,12 @@ final class BlobFetcher {
     String sha256 = fetch.sha256;
     fetchesByHash.remove(sha256);
     boolean wasRetry = failuresByHash.containsKey(sha256);
-    setMissing(sha256, false);
+    setUnmetNeed(sha256, Need.NONE);
     if (outcome == Outcome.COMPLETE) {
       onEnded.accept(sha256);
-      if (wasRetry && fetchesByHash.size() < MAX_RUNNING_COUNT) {
-        retryFailures(2); // What made the others fail may have ended too.
+      if (wasRetry) {
+        retryFailures(
+            hostedTasks.getFreeCount() + 1); // What made the others fail may have ended too.
       }
     } else if (isNeeded.test(sha256)) {
       failuresByHash.put(sha256, outcome);

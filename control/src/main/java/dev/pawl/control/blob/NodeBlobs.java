@@ -1,6 +1,7 @@
 package dev.pawl.control.blob;
 
 import dev.pawl.control.blob.BlobDownloader.Outcome;
+import dev.pawl.control.blob.StreamHosts.Need;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
@@ -30,7 +31,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps on this node the blobs of the streams that it hosts, and serves its blobs to peers. Only
+ * Keeps on this node the blobs that it {@linkplain Need needs}, and serves its blobs to peers. Only
  * the control loop calls it.
  */
 public final class NodeBlobs {
@@ -90,9 +91,9 @@ public final class NodeBlobs {
     namedHashes.forEach(this::classify);
   }
 
-  /** Returns whether a needed blob waits for its first fetch. Thread-safe. */
+  /** Returns whether a blob of a hosted stream waits for its first fetch. Thread-safe. */
   public boolean isFetching() {
-    return fetcher.hasUntriedBlobs();
+    return fetcher.hasUntriedHostedBlobs();
   }
 
   /** Returns false once the cluster may remove this node without losing a copy. */
@@ -250,12 +251,13 @@ public final class NodeBlobs {
   }
 
   private boolean isNeeded(String sha256) {
-    return hosts.isNeeded(catalogCopy.getCatalog(), sha256);
+    return hosts.getNeed(catalogCopy.getCatalog(), sha256) != Need.NONE;
   }
 
   private void classify(String sha256) {
-    boolean isNeeded = isNeeded(sha256);
-    fetcher.setMissing(sha256, isNeeded && !store.contains(sha256));
-    collector.setSurplus(sha256, !isNeeded && store.contains(sha256) && !fetcher.isPending(sha256));
+    Need need = hosts.getNeed(catalogCopy.getCatalog(), sha256);
+    fetcher.setUnmetNeed(sha256, store.contains(sha256) ? Need.NONE : need);
+    collector.setSurplus(
+        sha256, need == Need.NONE && store.contains(sha256) && !fetcher.isPending(sha256));
   }
 }

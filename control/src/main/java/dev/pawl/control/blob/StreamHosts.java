@@ -2,6 +2,7 @@ package dev.pawl.control.blob;
 
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.values.ClusterFeature;
 import java.util.BitSet;
@@ -13,6 +14,15 @@ import java.util.stream.IntStream;
  * loop calls it.
  */
 public final class StreamHosts {
+  /** Why the node must have a file of a blob. */
+  enum Need {
+    NONE,
+    /** It votes in the catalog, so that a module's code outlasts the loss of its partitions. */
+    SPARE,
+    /** It hosts a stream that names the blob. */
+    HOSTED
+  }
+
   private final int nodeId;
   private BitSet hostedPartitions = new BitSet();
   private long routingRevision;
@@ -72,11 +82,14 @@ public final class StreamHosts {
     return !hasBlobs || getPartitions(catalog, stream).anyMatch(hostedPartitions::get);
   }
 
-  /** Returns whether the node must have a file of the blob. */
-  boolean isNeeded(Catalog catalog, String sha256) {
-    return hasBlobs
-        && hostedPartitions.length() > 1
-        && catalog.findStreamsNaming(sha256).anyMatch(stream -> isHosted(catalog, stream));
+  Need getNeed(Catalog catalog, String sha256) {
+    if (!hasBlobs || !hasAnyGroup() || !catalog.isBinaryReferenced(sha256)) {
+      return Need.NONE;
+    } else if (hostedPartitions.length() > 1
+        && catalog.findStreamsNaming(sha256).anyMatch(stream -> isHosted(catalog, stream))) {
+      return Need.HOSTED;
+    }
+    return hostedPartitions.get(Routing.CATALOG_GROUP) ? Need.SPARE : Need.NONE;
   }
 
   /** Returns whether the node is assigned a partition, or a vote in the catalog. */

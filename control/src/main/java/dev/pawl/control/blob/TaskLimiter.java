@@ -18,6 +18,10 @@ final class TaskLimiter {
     freeCount = maxRunningCount;
   }
 
+  int getFreeCount() {
+    return freeCount;
+  }
+
   void submit(Task task) {
     waitingTasks.add(task);
     startTasks();

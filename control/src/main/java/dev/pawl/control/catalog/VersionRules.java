@@ -32,7 +32,19 @@ public final class VersionRules {
       int configBytes,
       int imageBytes,
       boolean exportsUpgrade,
-      @Nullable StateVersions stateVersions) {
+      @Nullable StateVersions stateVersions,
+      long loadedBytes) {
+    /** Describes code whose compiled size is unknown. */
+    public Code(
+        CodeId id,
+        int sizeBytes,
+        int configBytes,
+        int imageBytes,
+        boolean exportsUpgrade,
+        @Nullable StateVersions stateVersions) {
+      this(id, sizeBytes, configBytes, imageBytes, exportsUpgrade, stateVersions, 0);
+    }
+
     /** Describes a binary that has no configuration and no declaration. */
     public Code(
         String sha256, int sizeBytes, int executionLevel, int imageBytes, boolean exportsUpgrade) {
@@ -60,7 +72,8 @@ public final class VersionRules {
           configBytes,
           /* expiredCount= */ 0,
           oldestLayout,
-          stateVersions != null);
+          stateVersions != null,
+          loadedBytes);
     }
   }
 

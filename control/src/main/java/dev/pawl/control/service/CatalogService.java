@@ -1,5 +1,7 @@
 package dev.pawl.control.service;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.control.blob.BlobMigration;
 import dev.pawl.control.blob.BlobStager;
 import dev.pawl.control.catalog.Catalog;
@@ -35,6 +37,7 @@ import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DiscardRestore;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
@@ -384,7 +387,12 @@ public final class CatalogService {
                   if (refusal != null) {
                     throw refusal.toException();
                   }
-                  return execute(transaction, attempt.responder(), request);
+                  Record result = execute(transaction, attempt.responder(), request);
+                  request.streams().stream()
+                      .map(StreamDefinition::tenant)
+                      .distinct()
+                      .forEach(tenant -> requireTenantShare(transaction.getCatalog(), tenant));
+                  return result;
                 }));
   }
 
@@ -466,11 +474,25 @@ public final class CatalogService {
         attempt,
         transaction -> {
           var commands = new ModuleCommands(transaction, attempt.responder().getPrincipal());
-          return attempt.request() instanceof DeployModule deploy
-              ? commands.deploy(deploy, valid, clock.getEpochMillis())
-              : commands.setConfig(
-                  (SetModuleConfig) attempt.request(), valid, clock.getEpochMillis());
+          Deployment deployment =
+              attempt.request() instanceof DeployModule deploy
+                  ? commands.deploy(deploy, valid, clock.getEpochMillis())
+                  : commands.setConfig(
+                      (SetModuleConfig) attempt.request(), valid, clock.getEpochMillis());
+          if (deployment.isChanged()) {
+            requireTenantShare(
+                transaction.getCatalog(), ((ModuleChange) attempt.request()).tenant());
+          }
+          return deployment;
         });
+  }
+
+  private void requireTenantShare(Catalog catalog, String tenant) {
+    if (catalog.isEnabled(ClusterFeature.BLOBS)) {
+      validator.requireTenantShare(
+          catalog.getStreams(requireNonNull(catalog.findTenant(tenant))).stream()
+              .map(StreamRow::definition));
+    }
   }
 
   /** A new stream needs no round, because a partition waits for a stream that it does not know. */

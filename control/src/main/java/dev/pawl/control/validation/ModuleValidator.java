@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,6 +159,25 @@ public final class ModuleValidator {
     loadedModules.requireRoom(tenantId, STREAM_BYTES + MODULE_BYTES + ENTRY_BYTES);
   }
 
+  /**
+   * Throws a {@link PawlException} if the active versions of {@code streams}, which are one
+   * tenant's, would take over half of the pool. Within that, they fit in a node's cache together.
+   */
+  public void requireTenantShare(Stream<StreamDefinition> streams) {
+    Map<CodeId, Long> bytesByCode = new HashMap<>();
+    streams
+        .flatMap(stream -> stream.modules().stream())
+        .flatMap(module -> module.versions().stream().filter(module::isActive))
+        .forEach(version -> bytesByCode.put(version.getCodeId(), version.estimateLoadedBytes()));
+    long totalBytes = bytesByCode.values().stream().mapToLong(Long::longValue).sum();
+    if (totalBytes > pool.getCapacity() / 2) {
+      throw new PawlException(
+          ErrorCode.QUOTA_EXCEEDED,
+          "a tenant's current modules would take %d bytes when compiled, over half of the %d of the node's pool %s; remove a module, or raise memory-mib"
+              .formatted(totalBytes, pool.getCapacity(), pool.getName()));
+    }
+  }
+
   public Pool getPool() {
     return pool;
   }
@@ -237,7 +257,8 @@ public final class ModuleValidator {
               source.config().length,
               module.getImageBytes(),
               module.hasCallback(Callback.UPGRADE),
-              module.getStateVersions());
+              module.getStateVersions(),
+              module.getLoadedBytes());
       if (loaded != null) {
         return () -> upload.onValid().accept(new ValidModule(source, code), responder);
       }

@@ -2,6 +2,7 @@ package dev.pawl.protocol.values;
 
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.PartitionRequest;
+import java.util.Arrays;
 
 /**
  * What a node may use only once every node understands it. The catalog holds a <em>cluster
@@ -104,7 +105,8 @@ public enum ClusterFeature {
   public static final int LAST_AUTOMATIC_VERSION = 4;
 
   /** The highest that a node supports. */
-  public static final int LATEST_VERSION = 4;
+  public static final int LATEST_VERSION =
+      Arrays.stream(values()).mapToInt(feature -> feature.version).max().orElseThrow();
 
   private final int version;
 

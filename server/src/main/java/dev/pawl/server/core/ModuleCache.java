@@ -60,9 +60,6 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   /** A load that a caller waits for queues behind at most this many others. */
   private static final int MAX_ADVANCE_LOAD_COUNT = 8;
 
-  /** Compiled code takes up to about this multiple of a compiler's binary. */
-  private static final int CODE_EXPANSION_FACTOR = 4;
-
   /** Loads on demand may exceed the pool's capacity by that capacity divided by this. */
   private static final int ON_DEMAND_DIVISOR = 4;
 
@@ -98,12 +95,12 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     boolean isVariant;
     @Nullable InvalidModuleException loadError;
 
-    Slot(CodeId code, int tenantId, int wasmBytes, int configBytes, int imageBytes) {
+    Slot(CodeId code, int tenantId, int wasmBytes, int configBytes, long loadedBytes) {
       this.code = code;
       this.tenantId = tenantId;
       this.wasmBytes = wasmBytes;
       this.configBytes = configBytes;
-      loadedBytes = (long) CODE_EXPANSION_FACTOR * wasmBytes + imageBytes;
+      this.loadedBytes = loadedBytes;
     }
 
     int getSourceBytes() {
@@ -299,7 +296,13 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
                     new PawlException(
                         ErrorCode.UNAVAILABLE, "this node lacks binary " + code.sha256()));
     int tenantId = request.tenantId();
-    Slot slot = getOrCreateSlot(tenantId, code, deployed.sizeBytes(), request.config().length, 0);
+    Slot slot =
+        getOrCreateSlot(
+            tenantId,
+            code,
+            deployed.sizeBytes(),
+            request.config().length,
+            deployed.estimateLoadedBytes());
     Reference previous = preloadsByTenantId.put(tenantId, addReference(slot, /* isActive= */ true));
     if (previous != null) {
       release(previous);
@@ -349,7 +352,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
                     version.getCodeId(),
                     version.sizeBytes(),
                     version.configBytes(),
-                    version.imageBytes());
+                    version.estimateLoadedBytes());
             references.add(addReference(slot, module.isActive(version)));
             if (module.isActive(version) && slot.module == null) {
               advanceQueue.add(slot);
@@ -382,10 +385,10 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   }
 
   private Slot getOrCreateSlot(
-      int tenantId, CodeId code, int wasmBytes, int configBytes, int imageBytes) {
+      int tenantId, CodeId code, int wasmBytes, int configBytes, long estimatedBytes) {
     Slot slot =
         slotsByCode.computeIfAbsent(
-            code, _ -> new Slot(code, tenantId, wasmBytes, configBytes, imageBytes));
+            code, _ -> new Slot(code, tenantId, wasmBytes, configBytes, estimatedBytes));
     slot.userTenantIds.add(tenantId);
     return slot;
   }

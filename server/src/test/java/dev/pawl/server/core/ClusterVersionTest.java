@@ -42,7 +42,7 @@ class ClusterVersionTest {
 
     TestCluster.assertFails(
         ErrorCode.INVALID_ARGUMENT,
-        "the cluster has version 4, but node 4 supports at most 1",
+        "the cluster has version 5, but node 4 supports at most 1",
         () -> cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4)))));
   }
 }

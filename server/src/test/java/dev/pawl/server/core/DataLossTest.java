@@ -12,6 +12,7 @@ import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
+import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
@@ -211,7 +212,7 @@ class DataLossTest {
 
   @Test
   void catalogContinuesFromALearnerIfEveryVoterIsEmpty() {
-    createCluster(7, 2);
+    createCluster(7, 7); // The learner hosts the stream, and so has its code.
     deploy("kept");
     cluster.events.runFor(1_000);
 
@@ -693,9 +694,12 @@ class DataLossTest {
   }
 
   /** The binaries exceed the WAL's limit on one entry. */
-  @Test
-  void fetchedCatalogKeepsItsBinariesAndAppliesNoChangeTwice() throws InvalidModuleException {
-    createCluster(3, 1);
+  @ParameterizedTest
+  @CsvSource({"4, 18", "5, 0"})
+  void fetchedCatalogKeepsItsBinariesAndAppliesNoChangeTwice(int clusterVersion, int rowCount)
+      throws InvalidModuleException {
+    cluster = TestCluster.createHealthy(3, 1, clusterVersion);
+    cluster.events.runFor(3_000);
     int leaderId = cluster.getCatalogLeaderId();
     cluster.cutLink(leaderId, 3);
     ChangeId changeId = cluster.beginChange();
@@ -720,8 +724,11 @@ class DataLossTest {
     List.of(1, 2, 3).forEach(cluster::start);
     cluster.waitUntilHealthy();
 
-    assertThat(((Catalog) cluster.findProcess(1).node.findDefinitions()).getBinaries().size())
-        .isEqualTo(18);
+    Catalog catalog = cluster.findProcess(1).node.getCatalog();
+    assertThat(catalog.getBinaries().size()).isEqualTo(rowCount);
+    assertThat(catalog.getReferencedBinaries())
+        .hasSize(18)
+        .allMatch(sha256 -> cluster.callCatalog(new GetBinary(sha256)).bytes().length > 4_000_000);
     assertFails(
         Failure.ofExpiredChange().code(),
         Failure.ofExpiredChange().message(),

@@ -34,6 +34,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.node.Definitions;
 import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,7 +91,7 @@ class EnforcementTest {
 
   @Test
   void catalogOfSeveralPagesIsFetchedWhole() {
-    createCluster(3);
+    createCluster(3, ClusterFeature.LAST_AUTOMATIC_VERSION);
     int nodeId = findOtherNode(true);
     cluster.cutLink(leaderId, nodeId);
     IntStream.range(0, 12_000)
@@ -405,7 +406,11 @@ class EnforcementTest {
   }
 
   private void createCluster(int nodeCount) {
-    cluster = TestCluster.createHealthy(nodeCount, PARTITION_COUNT);
+    createCluster(nodeCount, ClusterFeature.LATEST_VERSION);
+  }
+
+  private void createCluster(int nodeCount, int clusterVersion) {
+    cluster = TestCluster.createHealthy(nodeCount, PARTITION_COUNT, clusterVersion);
     cluster.callCatalog(new CreateTenant("acme"));
     cluster.callCatalog(cluster.createDeploy("s", false));
     streamId = cluster.callCatalog(new DescribeStream("acme", "s")).id();

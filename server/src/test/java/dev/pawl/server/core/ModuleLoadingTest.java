@@ -15,13 +15,14 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.node.Pool;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ModuleLoadingTest {
   private static final int UNRELATED_TENANT_ID = 99;
 
-  private final TestCluster cluster = TestCluster.createHealthy(1, 1);
+  private TestCluster cluster = TestCluster.createHealthy(1, 1);
 
   @Test
   void aRepeatedDeployNeedsNoRoomInThePool() {
@@ -75,7 +76,8 @@ class ModuleLoadingTest {
   }
 
   @Test
-  void aRestoreIsRefusedIfItsModulesExceedThePool() {
+  void beforeBlobsARestoreIsRefusedIfItsModulesExceedThePool() {
+    cluster = TestCluster.createHealthy(1, 1, ClusterFeature.LAST_AUTOMATIC_VERSION);
     cluster.callCatalog(new CreateTenant("acme"));
     DeployModule deploy = cluster.createDeploy("gps", false);
     cluster.callCatalog(deploy);

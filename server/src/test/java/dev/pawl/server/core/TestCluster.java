@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.control.ControlConfig;
+import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
@@ -23,6 +24,7 @@ import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.TokenSecrets;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.sandbox.api.InvalidModuleException;
@@ -62,6 +64,9 @@ final class TestCluster {
   /** How long each task takes on a node's one background thread. */
   long backgroundTaskNanos;
 
+  /** That of the processes that start later. */
+  int blobChunkBytes = NodeBlobs.DEFAULT_CHUNK_BYTES;
+
   final Set<Integer> configuredPeerIds = new HashSet<>();
 
   /** The clocks that replace the plain one, by node. They outlast restarts. */
@@ -75,7 +80,15 @@ final class TestCluster {
   }
 
   static TestCluster createHealthy(int nodeCount, int partitionCount) {
-    TestCluster cluster = new TestCluster(nodeCount);
+    return createHealthy(nodeCount, partitionCount, ClusterFeature.LATEST_VERSION);
+  }
+
+  static TestCluster createHealthy(int nodeCount, int partitionCount, int clusterVersion) {
+    TestCluster cluster = new TestCluster(0);
+    for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
+      cluster.maxClusterVersionsByNode.put(nodeId, clusterVersion);
+      cluster.start(nodeId);
+    }
     cluster.callNode(1, createInit(partitionCount, IntStream.rangeClosed(1, nodeCount).toArray()));
     cluster.waitUntilHealthy();
     return cluster;

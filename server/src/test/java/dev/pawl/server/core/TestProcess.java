@@ -124,6 +124,11 @@ final class TestProcess implements NodeEnvironment {
   }
 
   @Override
+  public int getBlobChunkBytes() {
+    return cluster.blobChunkBytes;
+  }
+
+  @Override
   public Pool getModulePool() {
     return modulePool;
   }

@@ -10,6 +10,7 @@ import dev.pawl.engine.changes.ChangeResults;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.wire.Sha256;
 import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpRequest;
@@ -236,6 +237,13 @@ class AdministrationApiTest extends HttpTestBase {
     assertThat(operator.getJson("/v1/cluster").get("partition_replica_ids"))
         .hasSize(6)
         .allSatisfy(ids -> assertThat(ids).map(JsonNode::asInt).containsExactlyInAnyOrder(1, 2, 3));
+    assertThat(
+            operator
+                .call("POST", "/v1/cluster/upgrade?disconnect_old_clients=true", "")
+                .body()
+                .toString())
+        .contains("\"cluster_version\":" + ClusterFeature.LATEST_VERSION);
+    assertThat(tenant.call("POST", "/v1/cluster/upgrade", "").statusCode()).isEqualTo(403);
     JsonNode node = operator.getJson("/v1/cluster").at("/nodes/0");
     String spec = "{\"address\":%s,\"zone\":%s}".formatted(node.get("address"), node.get("zone"));
 

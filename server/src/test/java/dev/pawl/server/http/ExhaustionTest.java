@@ -172,8 +172,8 @@ class ExhaustionTest extends HttpTestBase {
 
     assertThatThrownBy(
             () -> {
-              for (int index = 0; index < 40; index++) {
-                deploy(declarations, "(drop (i32.const " + index + "))");
+              for (int index = 0; index < 16; index++) {
+                deploy("m" + index, declarations, "(drop (i32.const " + index + "))");
               }
             })
         .hasMessageContaining("pool module_bytes");
@@ -203,6 +203,10 @@ class ExhaustionTest extends HttpTestBase {
   }
 
   private int deploy(String declarations, String body) throws Exception {
+    return deploy("m", declarations, body);
+  }
+
+  private int deploy(String module, String declarations, String body) throws Exception {
     String wat =
         """
         (module
@@ -213,7 +217,7 @@ class ExhaustionTest extends HttpTestBase {
           (func (export "on_message") %s))
         """
             .formatted(declarations, body);
-    admin.deployModule(TENANT, "s", "m", WatCompiler.compile(wat), false);
+    admin.deployModule(TENANT, "s", module, WatCompiler.compile(wat), false);
     return client.findStream(TENANT, "s").id();
   }
 

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
 import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +52,29 @@ class RollingUpgradeTest {
       assertThat(cluster.getLogFile(3))
           .content()
           .contains("the cluster has version 3, but node 3 supports at most 2");
+      load.waitForProgress();
+      load.stopAndVerify();
+    }
+  }
+
+  @Test
+  void onlyTheOperatorRaisesTheVersionThatRefusesOldClients() throws Exception {
+    LocalClusterSpec spec =
+        LocalClusterSpec.ofNodes(1)
+            .withPartitionCount(2)
+            .withSmallFootprint()
+            .withSetting(SETTING, "3");
+    try (LocalCluster cluster = LocalCluster.startTemporary(spec);
+        PawlClient client = cluster.connect()) {
+      CounterLoad load = new CounterLoad(client, "upgrade");
+      cluster.stop(1);
+      setMaxClusterVersion(cluster, 1, ClusterFeature.LATEST_VERSION);
+      cluster.start(1);
+      waitForStatus(cluster, status -> status.clusterVersion() == 4);
+      load.waitForProgress();
+
+      assertThat(client.getAdmin().upgradeCluster(false))
+          .isEqualTo(new ClusterUpgraded(4, ClusterFeature.LATEST_VERSION, List.of()));
       load.waitForProgress();
       load.stopAndVerify();
     }

@@ -21,6 +21,7 @@ import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.node.Pool;
 import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.wire.Bytes;
@@ -117,6 +118,30 @@ class ClientConnectionTest {
 
     assertThat(Frames.decodeFailure(readFrame()).message()).contains("protocol version 99");
     assertClosed();
+  }
+
+  @Test
+  void namesAnOldClientAndRefusesItOnceTheClusterIsUpgraded() throws Exception {
+    node.clusterVersion = ClusterFeature.LAST_AUTOMATIC_VERSION;
+    byte[] oldHello =
+        Frames.encodeCall(1, Frames.NO_GROUP, new Hello(Frames.PROTOCOL_VERSION, TOKEN, null, 0));
+    writeFrame(oldHello);
+    assertThat(Frames.getType(readFrame())).isEqualTo(Frames.REPLY);
+    writeFrame(REQUEST);
+    takeNext(node.clientFrames);
+    assertThat(node.transport.listOldClients())
+        .singleElement()
+        .asString()
+        .startsWith("127.0.0.1 with ");
+
+    node.clusterVersion = ClusterFeature.LATEST_VERSION;
+    node.transport.closeOldClients();
+    assertClosed();
+
+    socket.close();
+    socket = openSocket(node.address);
+    writeFrame(oldHello);
+    assertThat(Frames.decodeFailure(readFrame()).message()).contains("upgrade the client");
   }
 
   @Test

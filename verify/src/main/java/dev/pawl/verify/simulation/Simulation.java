@@ -13,6 +13,7 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.verify.simulation.cluster.BlobMonitor;
 import dev.pawl.verify.simulation.cluster.ClockFaults;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
@@ -196,12 +197,15 @@ public final class Simulation {
     callAndWait(Frames.NO_GROUP, new GetRouting());
     if (dataLossRun != null) {
       dataLossRun.run();
+      checkBlobs();
       return;
     } else if (pipelineRun != null) {
       pipelineRun.run();
+      checkBlobs();
       return;
     } else if (rolloutRun != null) {
       rolloutRun.run(faults);
+      checkBlobs();
       return;
     }
     Workload workload = new Workload(environment, cluster, createStreams(), history);
@@ -246,6 +250,7 @@ public final class Simulation {
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
+    checkBlobs();
     cluster.getProbeTimes().checkTimes();
     ClockFaults.overtakeRecordedTime(environment);
     environment.runFor(scenario.replication().flushIntervalMillis());
@@ -264,6 +269,14 @@ public final class Simulation {
     new AvailabilityProbe(environment, cluster, operator, this::waitUntil).checkAvailability();
     new StaleMarkerProbe(environment, cluster, operator, this::waitUntil)
         .checkReturnToStaleMarker();
+  }
+
+  private void checkBlobs() {
+    BlobMonitor blobs = cluster.getBlobMonitor();
+    Invariant.BLOBS_FOLLOW_STREAMS.require(
+        environment.runUntil(() -> blobs.findDifference() == null, PROGRESS_TIMEOUT_MILLIS),
+        "%s",
+        String.valueOf(blobs.findDifference()));
   }
 
   private void checkReplays(Topology topology, int partition) {

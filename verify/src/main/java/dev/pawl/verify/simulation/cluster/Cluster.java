@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation.cluster;
 
+import dev.pawl.control.ControlConfig;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.ReplicaStatus;
@@ -21,16 +22,19 @@ public final class Cluster {
   private final DurabilityMonitor durability;
   private final CommitMonitor commits = new CommitMonitor();
   private final HistoryMonitor historyMonitor = new HistoryMonitor(this);
+  private final BlobMonitor blobMonitor = new BlobMonitor(this);
   private final ProbeTimes probeTimes;
   private final Map<Integer, Integer> changeCountsByGroup = new HashMap<>();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<List<Integer>, List<Object>> statesByReplica = new HashMap<>();
   private final Environment environment;
   private long lastChangeNanos;
+  private boolean isVersionLimited;
 
   public Cluster(Environment environment, Scenario scenario) {
     this.environment = environment;
     this.scenario = scenario;
+    isVersionLimited = scenario.upgradesCluster();
     this.network = new Network(environment, scenario);
     this.durability = new DurabilityMonitor(environment, historyMonitor);
     this.probeTimes = new ProbeTimes(environment);
@@ -72,6 +76,29 @@ public final class Cluster {
 
   public HistoryMonitor getHistoryMonitor() {
     return historyMonitor;
+  }
+
+  public BlobMonitor getBlobMonitor() {
+    return blobMonitor;
+  }
+
+  /** Returns the settings of the processes that start now. */
+  ControlConfig getControlConfig() {
+    ControlConfig config = scenario.control();
+    return isVersionLimited
+        ? new ControlConfig(
+            config.replaceAfterMillis(),
+            config.leaderReturnMillis(),
+            config.maxMovesPerNode(),
+            ClusterFeature.LAST_AUTOMATIC_VERSION)
+        : config;
+  }
+
+  /** Lets later processes support the latest cluster version. Returns false if they already do. */
+  public boolean removeVersionLimit() {
+    boolean wasLimited = isVersionLimited;
+    isVersionLimited = false;
+    return wasLimited;
   }
 
   public ProbeTimes getProbeTimes() {
@@ -130,6 +157,7 @@ public final class Cluster {
   }
 
   void inspectReplicasExcept(int nodeId) {
+    blobMonitor.checkCopies();
     for (Machine machine : machines) {
       NodeProcess process = machine.findProcess();
       if (process != null && machine.getId() != nodeId) {

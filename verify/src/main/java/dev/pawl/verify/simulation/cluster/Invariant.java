@@ -44,6 +44,10 @@ public enum Invariant {
   ERASURE_IS_EXACT,
   /** A restore revives no erased key or revoked token, and omits or suspends no other. */
   RESTORE_APPLIES_LEDGER,
+  /** A blob that the catalog names is on two disks, less those that a fault has taken. */
+  BLOBS_ARE_DURABLE,
+  /** Once the faults have ended, each node has exactly the blobs that it needs. */
+  BLOBS_FOLLOW_STREAMS,
   LINEARIZABLE_READS,
   /** A timer fires once, and not before its deadline. */
   TIMERS_FIRE_ONCE,

@@ -131,11 +131,13 @@ public final class Machine implements Scheduler {
   }
 
   public void wipeDisk() {
+    cluster.getBlobMonitor().onDataLost(this);
     disk.wipe();
     cluster.getHistoryMonitor().onDataLost();
   }
 
   public void restoreDisk(SimulatedDisk.Copy copy) {
+    cluster.getBlobMonitor().onDataLost(this);
     disk.restore(copy);
     cluster.getHistoryMonitor().onDataLost();
   }
@@ -152,6 +154,7 @@ public final class Machine implements Scheduler {
     if (offsets.length > 0) {
       int offset = offsets[environment.getRandom().nextInt(offsets.length)];
       environment.addTrace("flip a bit at offset " + offset + " of " + file + " on " + this);
+      cluster.getBlobMonitor().onDataLost(this);
       disk.flipBit(file, offset);
       hasFlippedBit = true;
       cluster.getHistoryMonitor().onDataLost();

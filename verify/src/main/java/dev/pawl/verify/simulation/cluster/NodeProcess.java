@@ -70,7 +70,7 @@ public final class NodeProcess implements NodeEnvironment, Clock {
             List.of("operator-token"),
             scenario.memoryBudgetBytes(),
             scenario.replication(),
-            scenario.control(),
+            cluster.getControlConfig(),
             monotonicOriginNanos % 2 == 0 ? TickConfig.DEFAULT : EAGER_TICK);
     this.node = new Node(settings, random.nextLong(), this, resources);
   }

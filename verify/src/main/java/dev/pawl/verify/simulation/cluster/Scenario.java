@@ -22,6 +22,7 @@ import java.util.random.RandomGenerator;
  *     which is safe only if no node loses data
  * @param filtersClockJumps whether nodes ignore forward jumps, as in production. Otherwise they
  *     follow each at once, as if an operator had accepted it
+ * @param upgradesCluster whether the cluster starts before blobs, and is upgraded under faults
  * @param faults a fault appears in proportion to its weight
  */
 public record Scenario(
@@ -46,6 +47,7 @@ public record Scenario(
     boolean hasFaultsDuringSetup,
     boolean usesOverride,
     boolean filtersClockJumps,
+    boolean upgradesCluster,
     long faultIntervalMillis,
     List<Fault> faults) {
   private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
@@ -122,6 +124,7 @@ public record Scenario(
         !replacesNodes && environment.drawBoolean(0.2),
         usesOverride,
         environment.drawBoolean(0.3),
+        environment.drawBoolean(0.25),
         environment.drawLogUniform(isLong ? 600 : 200, 3_000),
         List.copyOf(faults));
   }

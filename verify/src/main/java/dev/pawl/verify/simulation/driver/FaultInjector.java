@@ -83,6 +83,15 @@ public final class FaultInjector {
         .forEach(machine -> firstDiskCopies.put(machine, machine.getDisk().copy()));
     scheduleFault(environment.drawLogUniform(10, 1_000), this::injectAndRepeat);
     network.hasFaults = true;
+    if (!operator.isChanging() && cluster.removeVersionLimit()) {
+      for (Machine machine : cluster.getMachines()) {
+        if (machine.findProcess() != null) {
+          machine.stopProcess(false);
+          machine.start();
+        }
+      }
+      environment.scheduleWithin(durationMillis / 2, operator::upgradeCluster);
+    }
   }
 
   private void endFaults() {

@@ -6,6 +6,7 @@ import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.Nodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Member;
 import dev.pawl.protocol.ErrorCode;
@@ -138,6 +139,19 @@ public final class Operator {
       sendChange(
           isRemoval ? new RemoveNodes(List.of(nodeId)) : new DrainNodes(List.of(nodeId), true));
     }
+  }
+
+  /** Repeats the command while a node does not answer it. */
+  void upgradeCluster() {
+    UpgradeCluster request = new UpgradeCluster(false);
+    client.call(
+        Routing.CATALOG_GROUP,
+        request,
+        result -> environment.addTrace("upgraded: " + result),
+        failure -> {
+          Client.requireExpected(request, failure, ErrorCode.INVALID_ARGUMENT);
+          client.scheduleWithin(MAX_POLL_INTERVAL_MILLIS, this::upgradeCluster);
+        });
   }
 
   /** Checks that the catalog has the nodes that the answered changes leave, and no others. */

@@ -39,8 +39,7 @@ import java.util.Set;
  * ever apply twice, and none may stay missing unless the streams are held.
  */
 final class DataLossPipeline {
-  private static final byte[] GUEST =
-      GuestVersion.compile(GuestVersion.readResource("pipeline.wat"));
+  static final byte[] GUEST = GuestVersion.compile(GuestVersion.readResource("pipeline.wat"));
   private static final long MAX_SEND_INTERVAL_MILLIS = 100;
   private static final int MAX_CHAIN_COUNT = 200;
   private static final long DRAIN_MILLIS = 2_000;

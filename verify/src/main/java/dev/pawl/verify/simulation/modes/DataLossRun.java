@@ -1,8 +1,12 @@
 package dev.pawl.verify.simulation.modes;
 
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
@@ -12,6 +16,7 @@ import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.FaultInjector;
 import dev.pawl.verify.simulation.driver.Operator;
 import dev.pawl.verify.simulation.driver.Waiter;
+import dev.pawl.verify.simulation.model.GuestVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataLossRun {
   private static final long FAULT_MILLIS = 4_000;
   private static final long WAIT_CHECK_MILLIS = 2_000;
+  private static final long REPAIR_INTERVAL_MILLIS = 1_000;
   private static final long QUIET_PERIOD_MILLIS = 3_000;
 
   private final Environment environment;
@@ -61,7 +67,9 @@ public final class DataLossRun {
 
   public void run() {
     operator.disableAddressProbes();
+    cluster.getBlobMonitor().allowLoss();
     workload.start();
+    repairLostCode();
     waitForAcknowledgement();
     DataLossPipeline pipeline = null;
     for (int remaining = environment.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
@@ -88,6 +96,33 @@ public final class DataLossRun {
       waiter.waitUntil(probe::isFinished, () -> "not read to the end: " + probe);
     }
     cluster.getProbeTimes().checkTimes();
+  }
+
+  /** A survivor that neither votes nor hosts a partition has the catalog, but no code. */
+  private void repairLostCode() {
+    ClusterStatus status =
+        operator.findStatusSince(environment.getNowNanos() - Environment.toNanos(1_000));
+    if (status != null
+        && status.problems().stream().anyMatch(it -> it.contains("Deploy it again"))) {
+      for (byte[] wasm : List.of(GuestVersion.FIRST.getWasm(), DataLossPipeline.GUEST)) {
+        if (!cluster.getBlobMonitor().isOnAnyMember(wasm)) {
+          // The workloads check the ids of their own streams, and any deploy of the file repairs
+          // it.
+          var deploy = new DeployModule("repairs", "s" + wasm.length, "m", wasm, false);
+          client.callUntilSuccess(
+              Routing.CATALOG_GROUP,
+              new CreateTenant(deploy.tenant()),
+              _ ->
+                  client.call(
+                      Routing.CATALOG_GROUP,
+                      deploy,
+                      _ -> environment.addTrace("deployed lost code again"),
+                      failure ->
+                          Client.requireExpected("the repair", failure, ErrorCode.NOT_FOUND)));
+        }
+      }
+    }
+    environment.schedule(Environment.toNanos(REPAIR_INTERVAL_MILLIS), this::repairLostCode);
   }
 
   private void waitForAcknowledgement() {
