@@ -136,7 +136,8 @@ final class CompareWorkerdCommand implements Callable<Integer> {
     var options = new TenantsOptions(tenantCount, Language.JAVASCRIPT, ruleSet);
     var workload = new TenantsWorkload(seed, keyCount, 1, options);
     Comparisons.syncDisks();
-    return WorkerdBenchmark.run(program, workload, processCount, warmUp, duration);
+    return WorkerdBenchmark.run(
+        program, workload, processCount, warmUp, duration, System.err::println);
   }
 
   private RunResult printRun(String label, RunResult result) {

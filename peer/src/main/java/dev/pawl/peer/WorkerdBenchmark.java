@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -31,21 +32,29 @@ final class WorkerdBenchmark implements AutoCloseable {
   private final List<WorkerdProcess> processes = new CopyOnWriteArrayList<>();
   private final List<WorkerdSender> senders = new ArrayList<>();
   private final Histogram requestMicros = new ConcurrentHistogram(2);
+  private final long startNanos = System.nanoTime();
+  private final Consumer<String> progress;
   private final Path directory = Files.createTempDirectory("pawl-workerd-");
 
   /** The cumulative counters at one time. */
   private record Sample(
       long timeNanos, long sentCount, long serverCpuNanos, long clientCpuNanos, long diskBytes) {}
 
-  private WorkerdBenchmark() throws IOException {
+  private WorkerdBenchmark(Consumer<String> progress) throws IOException {
+    this.progress = progress;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
   /** Throws unless every state and output is the oracle's. */
   static RunResult run(
-      Path program, Workload workload, int processCount, Duration warmUp, Duration duration)
+      Path program,
+      Workload workload,
+      int processCount,
+      Duration warmUp,
+      Duration duration,
+      Consumer<String> progress)
       throws IOException {
-    try (var benchmark = new WorkerdBenchmark()) {
+    try (var benchmark = new WorkerdBenchmark(progress)) {
       benchmark.deploy(program, workload, Math.min(processCount, workload.getStreamCount()));
       return benchmark.measureAndVerify(workload, warmUp, duration);
     }
@@ -53,6 +62,7 @@ final class WorkerdBenchmark implements AutoCloseable {
 
   /** Gives each stream, from the largest on, to the process with the least work. */
   private void deploy(Path program, Workload workload, int processCount) throws IOException {
+    reportProgress("starting %d workerd processes".formatted(processCount));
     List<List<Integer>> keysByStream = createLists(workload.getStreamCount());
     for (int key = 0; key < workload.getKeyCount(); key++) {
       keysByStream.get(workload.getStream(key)).add(key);
@@ -91,7 +101,11 @@ final class WorkerdBenchmark implements AutoCloseable {
   private RunResult measureAndVerify(Workload workload, Duration warmUp, Duration duration)
       throws IOException {
     var checker = new Checker(workload, senders.stream().map(WorkerdSender::getHistory).toList());
+    reportProgress("preloading %,d keys".formatted(workload.getKeyCount()));
     Concurrently.forEachBlocking(senders, senders.size(), sender -> sender.preload(checker));
+    reportProgress(
+        "sending for %d s, after a warm-up of %d s"
+            .formatted(duration.toSeconds(), warmUp.toSeconds()));
     sendFor(warmUp, checker);
     Sample start = takeSample();
     sendFor(duration, checker);
@@ -99,7 +113,7 @@ final class WorkerdBenchmark implements AutoCloseable {
     long residentBytes =
         processes.stream().mapToLong(each -> each.readUsage().residentBytes()).sum();
 
-    // So the states that are verified come from the disk.
+    reportProgress("restarting, and verifying all outputs and the states on disk");
     processes.forEach(WorkerdProcess::close);
     Concurrently.forEachBlocking(processes, processes.size(), WorkerdProcess::start);
     Concurrently.forEachBlocking(senders, senders.size(), sender -> sender.readStates(checker));
@@ -110,6 +124,7 @@ final class WorkerdBenchmark implements AutoCloseable {
               .formatted(verification.mismatchCount(), verification.mismatches()));
     }
 
+    reportProgress("checked %,d instances".formatted(verification.instanceCount()));
     double messageCount = (double) (end.sentCount - start.sentCount);
     return new RunResult(
         messageCount * 1e9 / (end.timeNanos - start.timeNanos),
@@ -130,6 +145,10 @@ final class WorkerdBenchmark implements AutoCloseable {
       Concurrently.forEachBlocking(
           senders, senders.size(), sender -> sender.sendShare(stepCount, checker));
     }
+  }
+
+  private void reportProgress(String message) {
+    progress.accept("[%5.1f s] %s".formatted((System.nanoTime() - startNanos) / 1e9, message));
   }
 
   private Sample takeSample() {

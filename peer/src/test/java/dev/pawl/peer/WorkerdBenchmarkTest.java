@@ -33,7 +33,8 @@ class WorkerdBenchmarkTest {
   }
 
   private static RunResult run(Path program, Workload workload) throws IOException {
-    return WorkerdBenchmark.run(program, workload, 2, Duration.ZERO, Duration.ofMillis(100));
+    return WorkerdBenchmark.run(
+        program, workload, 2, Duration.ZERO, Duration.ofMillis(100), _ -> {});
   }
 
   @Test
