@@ -1,5 +1,6 @@
 package dev.pawl.bench.measurement;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -68,6 +69,7 @@ public record TrafficMeasurements(
         Math.max(drainNanos, other.drainNanos));
   }
 
+  @JsonIgnore
   public long getAcknowledgedPerSecond() {
     return Math.round(acknowledgedCount * 1e9 / elapsedNanos);
   }
