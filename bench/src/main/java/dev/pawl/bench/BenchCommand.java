@@ -46,7 +46,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "bench",
     sortOptions = false,
-    subcommands = {HttpBenchCommand.class},
+    subcommands = {HttpBenchCommand.class, ReadBenchCommand.class},
     description = {
       "Measures a workload, and verifies every state and output.",
       "Starts a temporary local cluster unless it is given one."

@@ -89,11 +89,18 @@ final class HttpNodeClient implements AutoCloseable {
     sendRequest(request);
   }
 
-  private void sendRequest(HttpRequest.Builder request) throws IOException, InterruptedException {
+  byte[] readState(Endpoint endpoint, String module, String key)
+      throws IOException, InterruptedException {
+    String body = sendRequest(createRequest(endpoint, "/modules/" + module + "/instances/" + key));
+    return ResultFormat.JSON.readTree(body).path("state_base64").binaryValue();
+  }
+
+  private String sendRequest(HttpRequest.Builder request) throws IOException, InterruptedException {
     HttpResponse<String> response = client.send(request.build(), BodyHandlers.ofString());
     if (response.statusCode() / 100 != 2) {
       throw createFailure(response.body());
     }
+    return response.body();
   }
 
   /** Starts a send, and closes its connection at a random moment, as a killed process would. */
