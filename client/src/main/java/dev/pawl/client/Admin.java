@@ -14,6 +14,7 @@ import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
+import dev.pawl.protocol.CatalogRequest.AddPartitions;
 import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -29,6 +30,7 @@ import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.ModuleConfig;
+import dev.pawl.protocol.CatalogRequest.PartitionsAdded;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
@@ -160,6 +162,14 @@ public final class Admin {
    */
   public ClusterUpgraded upgradeCluster(boolean disconnectsOldClients) {
     return callCatalog(new UpgradeCluster(disconnectsOldClients));
+  }
+
+  /**
+   * Adds empty partitions until there are {@code totalCount}. Streams that are created later use
+   * them. It cannot be undone.
+   */
+  public PartitionsAdded addPartitions(int totalCount) {
+    return callCatalog(new AddPartitions(totalCount));
   }
 
   /** Returns a new id for {@link #withChangeId}, as URL-safe text. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
+import dev.pawl.protocol.CatalogRequest.PartitionsAdded;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
@@ -105,6 +106,30 @@ public final class ClusterCommand {
               nodeIds.isEmpty()
                   ? "No running node ignores a jump of its clock."
                   : "Nodes " + nodeIds + " now follow their clocks.");
+    }
+  }
+
+  @Command(
+      name = "add-partitions",
+      description =
+          "Adds empty partitions, which streams that are created later use. It cannot be undone.")
+  void addPartitions(
+      @Option(
+              names = "--total",
+              required = true,
+              paramLabel = "N",
+              description = "The number of partitions afterwards.")
+          int totalCount,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    try (PawlClient client = cluster.connect()) {
+      PartitionsAdded result = client.getAdmin().addPartitions(totalCount);
+      getOut()
+          .println(
+              result.previousCount() == result.count()
+                  ? "The cluster already has %d partitions.".formatted(result.count())
+                  : "Raised the partition count from %d to %d."
+                      .formatted(result.previousCount(), result.count()));
     }
   }
 

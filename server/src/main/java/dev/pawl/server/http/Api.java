@@ -214,6 +214,12 @@ final class Api {
                     bindClient(ClusterEndpoints::upgradeCluster),
                     "disconnect_old_clients")
                 .allowRepeat(),
+            Route.of(
+                    "POST",
+                    "/v1/cluster/partitions",
+                    bindClient(ClusterEndpoints::addPartitions),
+                    "total")
+                .allowRepeat(),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
             Route.of("POST", "/v1/change-ids", bindAdmin(this::createChangeId)).allowRepeat(),

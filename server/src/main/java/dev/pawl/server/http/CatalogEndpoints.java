@@ -148,11 +148,11 @@ final class CatalogEndpoints {
   static FullHttpResponse deployModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     boolean resetsState = exchange.getBooleanParameter("reset_state", false);
-    int percent = getPositiveParameter(exchange, "percent", Rollout.FULL_PERCENT);
+    int percent = exchange.getPositiveParameter("percent", Rollout.FULL_PERCENT);
     Integer sliceCount =
         exchange.findQueryParameter("slices") == null
             ? null
-            : getPositiveParameter(exchange, "slices", 0);
+            : exchange.getPositiveParameter("slices", 0);
     String warmUpPayload = exchange.findQueryParameter("warm_up");
     byte[] wasm = exchange.readBody();
     if (warmUpPayload != null) {
@@ -173,7 +173,7 @@ final class CatalogEndpoints {
 
   static FullHttpResponse promoteRollout(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
-    int percent = getPositiveParameter(exchange, "percent", Rollout.FULL_PERCENT);
+    int percent = exchange.getPositiveParameter("percent", Rollout.FULL_PERCENT);
     return describeDeployment(
         admin.promoteRollout(path.tenant(), path.stream(), path.module(), percent));
   }
@@ -210,16 +210,7 @@ final class CatalogEndpoints {
             path.tenant(),
             path.stream(),
             path.module(),
-            getPositiveParameter(exchange, "version", 0)));
-  }
-
-  private static int getPositiveParameter(Exchange exchange, String name, int defaultValue) {
-    String value = exchange.findQueryParameter(name);
-    if (value != null && !value.matches("[1-9][0-9]{0,8}")) {
-      throw Problems.createInvalidArgument(
-          name + " is '" + value + "', but must be a positive integer");
-    }
-    return value == null ? defaultValue : Integer.parseInt(value);
+            exchange.getPositiveParameter("version", 0)));
   }
 
   private static FullHttpResponse describeDeployment(Deployment deployment) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
+import dev.pawl.protocol.CatalogRequest.PartitionsAdded;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetTraffic;
@@ -56,6 +57,19 @@ final class ClusterEndpoints {
     ObjectNode body = Responses.createObject();
     client.getClient().getAdmin().acceptTime().forEach(body.putArray("node_ids")::add);
     exchange.respond(Responses.createJson(body));
+  }
+
+  static void addPartitions(Exchange exchange, TokenClient client) throws IOException {
+    int totalCount = exchange.getPositiveParameter("total", 0);
+    if (totalCount == 0) {
+      throw Problems.createInvalidArgument("the query parameter total is required");
+    }
+    PartitionsAdded result = client.getClient().getAdmin().addPartitions(totalCount);
+    exchange.respond(
+        Responses.createJson(
+            Responses.createObject()
+                .put("previous_count", result.previousCount())
+                .put("partition_count", result.count())));
   }
 
   static void upgradeCluster(Exchange exchange, TokenClient client) throws IOException {

@@ -174,6 +174,15 @@ final class Exchange implements AutoCloseable {
     return queryParameters.get(name);
   }
 
+  int getPositiveParameter(String name, int defaultValue) {
+    String value = findQueryParameter(name);
+    if (value != null && !value.matches("[1-9][0-9]{0,8}")) {
+      throw Problems.createInvalidArgument(
+          name + " is '" + value + "', but must be a positive integer");
+    }
+    return value == null ? defaultValue : Integer.parseInt(value);
+  }
+
   boolean getBooleanParameter(String name, boolean defaultValue) {
     return switch (findQueryParameter(name)) {
       case null -> defaultValue;

@@ -371,6 +371,25 @@ paths:
                   cluster_version: { type: integer }
                   disconnected_clients: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/cluster/partitions:
+    post:
+      operationId: addPartitions
+      x-commands: [cluster add-partitions]
+      summary: Adds empty partitions, which streams that are created later use. It needs a cluster-wide admin token, and cannot be undone.
+      parameters:
+        - { name: total, in: query, required: true, schema: { type: integer, minimum: 1, maximum: 4096 }, description: "The number of partitions afterwards." }
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [previous_count, partition_count]
+                properties:
+                  previous_count: { type: integer }
+                  partition_count: { type: integer }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/traffic:
     get:
       operationId: measureTraffic
