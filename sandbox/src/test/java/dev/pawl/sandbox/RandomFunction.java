@@ -96,6 +96,11 @@ final class RandomFunction {
     for (int count = random.nextInt(4); count > 0; count--) {
       writePointerUpdate();
     }
+    for (int count = random.nextInt(10); count > 0; count--) {
+      ValueType valueType = pick(TYPES);
+      RandomModule.writeEdgeValueLoad(valueType, random, code);
+      code.writeHex("21").writeNumber(pickLocal(valueType));
+    }
     if (isRare(25)) {
       writeLongSequence();
     }
@@ -236,9 +241,15 @@ final class RandomFunction {
         writeExpression(store.operandTypes().getLast(), 2);
         writeAccess(store);
       }
-      case 7, 8 -> {
+      case 7 -> {
         writeExpression(valueType, 3);
         RandomModule.writeAccumulation(valueType, code);
+      }
+      case 8 -> { // No further operator hides a wrong result of these.
+        for (int count = random.nextInt(1, 6); count > 0; count--) {
+          writeOperator(pickOperator(valueType), 0, 0);
+          RandomModule.writeAccumulation(valueType, code);
+        }
       }
       case 9 -> writePointerUpdate();
       case 10, 11 -> {
@@ -258,8 +269,10 @@ final class RandomFunction {
           labels.removeLast();
           code.writeHex(isRare(10) ? "000b" : "0f0b");
         } else {
-          writeExpression(valueType, 2);
-          code.writeHex("24").writeNumber(TYPES.indexOf(valueType));
+          // Setting the i64 global would discard all results so far.
+          ValueType globalType = valueType == I64 ? I32 : valueType;
+          writeExpression(globalType, 2);
+          code.writeHex("24").writeNumber(TYPES.indexOf(globalType));
         }
       }
     }
@@ -359,7 +372,8 @@ final class RandomFunction {
     switch (random.nextInt(depth == 0 ? 5 : 16)) {
       case 0 -> code.writeConstant(result, pickConstant(result));
       case 1 -> code.writeHex("23").writeNumber(TYPES.indexOf(result));
-      case 2, 3, 4 -> code.writeHex("20").writeNumber(pickLocal(result));
+      case 2 -> RandomModule.writeEdgeValueLoad(result, random, code);
+      case 3, 4 -> code.writeHex("20").writeNumber(pickLocal(result));
       case 5, 6, 7 -> {
         writeAddress();
         writeAccess(pick(LOADS_BY_TYPE.get(result)));

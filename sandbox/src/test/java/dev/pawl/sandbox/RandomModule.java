@@ -127,6 +127,15 @@ public final class RandomModule {
     code.writeHex("2301").writeConstant(I64, 0x9E3779B97F4A7C15L).writeHex("7e" + "7c" + "2401");
   }
 
+  /** Writes a load of the edge value that the i64 global selects, which differs between cases. */
+  static void writeEdgeValueLoad(ValueType type, SplittableRandom random, WasmWriter code) {
+    // (T.load offset=edge_values (((i32.wrap_i64(global) * odd) >>> 26) << 3))
+    code.writeHex("2301a7").writeConstant(I32, random.nextInt() | 1).writeHex("6c411a76410374");
+    code.write(0x28 + TYPES.indexOf(type));
+    code.writeHex("00")
+        .writeNumber(EDGE_VALUES_ADDRESS + 8L * EDGE_VALUES_PER_TYPE * TYPES.indexOf(type));
+  }
+
   /** A large memory makes large offsets valid. */
   private WasmWriter createMemory() {
     int pageCount = random.nextInt(8) == 0 ? random.nextInt(2, 250) : 1;
@@ -153,14 +162,11 @@ public final class RandomModule {
 
   private WasmWriter createTimerBody() {
     WasmWriter body = new WasmWriter().writeHex("00" + "2000" + "2400");
+    writeAccumulation(I32, body.writeHex("2000"));
     body.writeConstant(I32, STATE_BYTES).writeHex("1001"); // state_resize
     for (int index = IMPORTS.size(); index < IMPORTS.size() + 2; index++) {
       for (ValueType type : types.get(index).parameters()) {
-        // (T.load offset=edge_values (((id * odd) >>> 26) << 3))
-        body.writeHex("2000").writeConstant(I32, random.nextInt() | 1).writeHex("6c411a76410374");
-        body.write(0x28 + TYPES.indexOf(type));
-        body.writeHex("00")
-            .writeNumber(EDGE_VALUES_ADDRESS + 8L * EDGE_VALUES_PER_TYPE * TYPES.indexOf(type));
+        writeEdgeValueLoad(type, random, body);
       }
       body.writeHex("10").writeNumber(index);
       types.get(index).results().reversed().forEach(type -> writeAccumulation(type, body));
@@ -179,7 +185,7 @@ public final class RandomModule {
 
   private WasmWriter createData() {
     WasmWriter noise = new WasmWriter();
-    random.ints(1000).forEach(value -> noise.writeLittleEndian(value, Integer.BYTES));
+    random.ints(DATA_BYTES / 8).forEach(value -> noise.writeLittleEndian(value, Integer.BYTES));
     WasmWriter edgeValues = new WasmWriter();
     for (ValueType type : TYPES) {
       for (int index = 0; index < EDGE_VALUES_PER_TYPE; index++) {
