@@ -60,8 +60,7 @@ public final class Cluster {
 
   /** Draws what a deploy asks of a new stream. */
   public @Nullable Integer drawSliceCount() {
-    return ClusterFeature.LATEST_VERSION < ClusterFeature.SLICES.getVersion()
-            || environment.drawBoolean(0.3)
+    return scenario.upgradesCluster() || environment.drawBoolean(0.3)
         ? null
         : environment.getRandom().nextInt(1, scenario.partitionCount() + 1);
   }
