@@ -107,6 +107,8 @@ class NarrowStreamTest {
         assertThat(useTenant("local")).isEqualTo(expected);
         run("module", "remove", "local/next/m");
         run("stream", "remove", "local/next");
+        assertThat(run("tenant", "usage", "local", "--json").parseColumn("applied_message_count"))
+            .containsExactly("120", "119");
       } finally {
         cluster.startAll();
         cluster.waitUntilReady();

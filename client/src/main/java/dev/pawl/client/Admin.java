@@ -701,7 +701,9 @@ public final class Admin {
    */
   public void eraseKey(String tenant, String stream, String key) {
     KeyErasure.eraseKey(
-        client, tenant, new PartitionRequest.EraseKey(findStreamId(tenant, stream), key));
+        client,
+        new PartitionRequest.EraseKey(findStreamId(tenant, stream), key),
+        client.findTenantPartitions(tenant).withSlices());
   }
 
   /**
@@ -883,7 +885,13 @@ public final class Admin {
   /** Returns each partition's reply. */
   List<PartitionRequest.Totals> fetchTotals(@Nullable String tenant, boolean includesHistory) {
     int tenantId = tenant == null ? Principal.ALL_TENANTS : getTenant(tenant).id();
-    return PawlClient.await(client.callPartitions(new GetTotals(tenantId, includesHistory)));
+    List<Integer> partitions =
+        tenant == null
+            ? client.listPartitions(PartitionRequest.ALL_STREAMS)
+            : client.findTenantPartitions(tenant).withTotals();
+    return PawlClient.await(
+        PawlClient.collectResults(
+            client.startCalls(partitions, new GetTotals(tenantId, includesHistory))));
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.Streams;
+import dev.pawl.protocol.CatalogRequest.TenantPartitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest;
@@ -226,6 +227,10 @@ public final class PawlClient implements AutoCloseable {
   /** Returns the partitions of a stream, or all for {@link PartitionRequest#ALL_STREAMS}. */
   public List<Integer> listPartitions(int streamId) {
     return await(streamResolver.fetchPartitions(streamId));
+  }
+
+  TenantPartitions findTenantPartitions(String tenant) {
+    return streamFinder.findTenantPartitions(tenant, streamResolver);
   }
 
   /** Looks a stream up. This also works while the catalog has no leader, if a partition has one. */

@@ -89,6 +89,18 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   record Tenants(List<Tenant> tenants) {}
 
+  /** Finds the partitions that a request about all of a tenant's streams must reach. */
+  @Operation(roles = READ, effect = NONE)
+  record ListTenantPartitions(String tenant) implements CatalogRequest<TenantPartitions> {}
+
+  /**
+   * Two ascending lists of partitions.
+   *
+   * @param withSlices those of the tenant's present streams
+   * @param withTotals those, and any that may have the totals of its removed streams
+   */
+  record TenantPartitions(List<Integer> withSlices, List<Integer> withTotals) {}
+
   /**
    * Creates a token for one tenant or, with a null tenant, for the cluster.
    *

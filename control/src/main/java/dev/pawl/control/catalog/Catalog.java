@@ -87,7 +87,7 @@ public final class Catalog implements Definitions {
   private LossesRow losses = NO_LOSSES;
   private List<Incarnation> incarnations = List.of();
   private Partitioner partitioner = cluster.partitioner();
-  private EnforcementRow enforcement = new EnforcementRow(0, 0, List.of());
+  private EnforcementRow enforcement = new EnforcementRow(0, 0, null);
   private RecentChanges recentChanges = RecentChanges.EMPTY;
   private ChangeLog changeLog = new ChangeLog();
   private SliceCounts sliceCounts = SliceCounts.EMPTY;
@@ -173,8 +173,8 @@ public final class Catalog implements Definitions {
     if (!enforcement.isPending()) {
       return new BitSet();
     }
-    long[] words = enforcement.partitionBits().stream().mapToLong(Long::longValue).toArray();
-    return words.length == 0 ? getPartitions() : BitSet.valueOf(words);
+    PartitionSet stored = enforcement.partitions();
+    return stored == null ? getPartitions() : stored.toBitSet();
   }
 
   public RecentChanges getRecentChanges() {

@@ -166,11 +166,21 @@ public sealed interface Row
    * A tenant. Each of its quotas follows the cluster's default, unless it differs from that.
    *
    * @param pinnedKinds the quotas that were set for this tenant, and so follow no default
+   * @param formerPartitions those of its removed streams, or null if they are not known
    */
-  record TenantRow(int id, String name, Quotas quotas, List<Quotas.Kind> pinnedKinds)
+  record TenantRow(
+      int id,
+      String name,
+      Quotas quotas,
+      List<Quotas.Kind> pinnedKinds,
+      @Nullable PartitionSet formerPartitions)
       implements Row {
     public TenantRow(int id, String name, Quotas quotas) {
-      this(id, name, quotas, List.of());
+      this(id, name, quotas, List.of(), null);
+    }
+
+    public TenantRow withFormerPartitions(PartitionSet partitions) {
+      return new TenantRow(id, name, quotas, pinnedKinds, partitions);
     }
   }
 
@@ -316,10 +326,10 @@ public sealed interface Row
    *
    * @param requiredVersion the last version that a stale copy of the catalog would contradict
    * @param enforcedVersion a version that every affected partition and reachable node has confirmed
-   * @param partitionBits the partitions that the versions between them affect, as the words of a
-   *     {@link BitSet}; empty for all
+   * @param partitions those that the versions between them affect, or null for all
    */
-  record EnforcementRow(long requiredVersion, long enforcedVersion, List<Long> partitionBits)
+  record EnforcementRow(
+      long requiredVersion, long enforcedVersion, @Nullable PartitionSet partitions)
       implements Row {
     public boolean isPending() {
       return enforcedVersion < requiredVersion;
@@ -327,7 +337,7 @@ public sealed interface Row
 
     public EnforcementRow withEnforcedVersion(long version) {
       return new EnforcementRow(
-          requiredVersion, version, version < requiredVersion ? partitionBits : List.of());
+          requiredVersion, version, version < requiredVersion ? partitions : null);
     }
   }
 

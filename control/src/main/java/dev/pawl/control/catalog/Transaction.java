@@ -26,7 +26,6 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,13 +81,12 @@ public final class Transaction {
         .filter(this::needsEnforcement)
         .map(this::findAffectedPartitions)
         .forEach(affected::or);
-    BitSet pending = catalog.getPendingPartitions();
-    pending.or(affected);
+
     put(
         new EnforcementRow(
             getVersion(),
             catalog.getEnforcement().enforcedVersion(),
-            Arrays.stream(pending.toLongArray()).boxed().toList()));
+            PartitionSet.of(catalog.getPendingPartitions()).withPartitions(affected)));
     return affected;
   }
 

@@ -100,7 +100,7 @@ final class BackupCommands {
       }
       lastTenantId = transaction.allocateObjectId();
       transaction.put(
-          new TenantRow(lastTenantId, tenant.name(), tenant.quotas(), tenant.pinnedKinds()));
+          new TenantRow(lastTenantId, tenant.name(), tenant.quotas(), tenant.pinnedKinds(), null));
     }
     RestoresRow restores = catalog.getRestores();
     List<StreamOrigin> origins = new ArrayList<>(listUsedOrigins(transaction.getCatalog()));

@@ -52,6 +52,7 @@ import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
+import dev.pawl.protocol.CatalogRequest.ListTenantPartitions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
@@ -297,6 +298,7 @@ public final class CatalogService {
       case RemoveTenant(String tenant) -> tenants.removeTenant(tenant);
       case AcceptLoss(String tenant) -> tenants.acceptLoss(tenant);
       case ListTenants _ -> tenants.listTenants();
+      case ListTenantPartitions(String tenant) -> tenants.listPartitions(tenant);
       case SetQuotas set -> tenants.setQuotas(set.tenant(), set.limits());
       case GetDefaultQuotas _ -> transaction.getCatalog().getDefaultQuotas();
       case SetDefaultQuotas set -> tenants.setDefaultQuotas(set.limits());

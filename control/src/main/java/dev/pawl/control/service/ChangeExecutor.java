@@ -19,6 +19,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.RecordCodec;
 import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.ConnectorBinding.UsedName;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -133,10 +134,16 @@ final class ChangeExecutor {
       return;
     }
     long awaitedVersion = isHeld ? 0 : getEarlierVersion(attempt.request());
-    BitSet scope = findTenantPartitions(transaction.getCatalog(), attempt.request());
+    StreamDefinition stream = findStream(transaction.getCatalog(), attempt.request());
+    BitSet scope =
+        stream == null ? null : transaction.getCatalog().getTenantPartitions(stream.tenantId());
     if (!isHeld && transaction.needsEnforcement()) {
       awaitedVersion = transaction.getVersion();
       scope = transaction.requireEnforcement();
+    }
+    if (stream != null && mayPredecessorRemain(stream)) {
+      awaitedVersion = Math.max(awaitedVersion, getEarlierVersion(attempt.request()));
+      scope = null;
     }
     ChangeRow row =
         writer
@@ -192,16 +199,20 @@ final class ChangeExecutor {
         : 0;
   }
 
-  /** Returns where an earlier change could contradict a request about one stream, or else null. */
-  private static @Nullable BitSet findTenantPartitions(Catalog catalog, CatalogRequest<?> request) {
-    StreamDefinition stream =
-        switch (request) {
-          case CatalogRequest.StreamChange change ->
-              catalog.findStream(change.tenant(), change.stream());
-          case CatalogRequest.CreateSubscription create -> catalog.findStream(create.streamId());
-          default -> null;
-        };
-    return stream == null ? null : catalog.getTenantPartitions(stream.tenantId());
+  /** A removed stream of the same name may have had any partitions. */
+  private boolean mayPredecessorRemain(StreamDefinition stream) {
+    Catalog catalog = writer.getCatalog();
+    UsedName name = catalog.getConnectorBindings().findName(stream.tenant(), stream.name());
+    return name != null && name.version() > catalog.getEnforcement().enforcedVersion();
+  }
+
+  private static @Nullable StreamDefinition findStream(Catalog catalog, CatalogRequest<?> request) {
+    return switch (request) {
+      case CatalogRequest.StreamChange change ->
+          catalog.findStream(change.tenant(), change.stream());
+      case CatalogRequest.CreateSubscription create -> catalog.findStream(create.streamId());
+      default -> null;
+    };
   }
 
   private static void requireWithinBound(Transaction transaction) {

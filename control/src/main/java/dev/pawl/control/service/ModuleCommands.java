@@ -1,9 +1,11 @@
 package dev.pawl.control.service;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.InferredLayouts;
+import dev.pawl.control.catalog.PartitionSet;
 import dev.pawl.control.catalog.RolloutRules;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
@@ -383,7 +385,15 @@ final class ModuleCommands {
   }
 
   Done removeStream(String tenant, String stream) {
-    transaction.delete(Checks.getStream(catalog, principal, tenant, stream));
+    StreamRow row = Checks.getStream(catalog, principal, tenant, stream);
+    transaction.delete(row);
+    TenantRow owner = requireNonNull(catalog.findTenant(tenant));
+    PartitionSet former = owner.formerPartitions();
+    if (former != null) {
+      transaction.put(
+          owner.withFormerPartitions(
+              former.withPartitions(catalog.getStreamPartitions(row.definition().id()))));
+    }
     return new Done();
   }
 

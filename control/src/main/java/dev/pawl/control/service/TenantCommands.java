@@ -1,6 +1,7 @@
 package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.PartitionSet;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TenantRow;
@@ -12,6 +13,7 @@ import dev.pawl.protocol.CatalogRequest.ReleasedStreams;
 import dev.pawl.protocol.CatalogRequest.ResumeTokens;
 import dev.pawl.protocol.CatalogRequest.ResumedTokens;
 import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.CatalogRequest.TenantPartitions;
 import dev.pawl.protocol.CatalogRequest.Tenants;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.CatalogRequest.Tokens;
@@ -22,8 +24,10 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.TokenSecrets;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +55,9 @@ final class TenantCommands {
     TenantRow tenant = catalog.findTenant(name);
     if (tenant == null) {
       tenant = new TenantRow(transaction.allocateObjectId(), name, catalog.getDefaultQuotas());
+      if (catalog.isEnabled(ClusterFeature.SLICES)) {
+        tenant = tenant.withFormerPartitions(PartitionSet.EMPTY);
+      }
       transaction.put(tenant);
     }
     return describe(tenant);
@@ -86,6 +93,16 @@ final class TenantCommands {
     return new ReleasedStreams(held.stream().map(StreamDefinition::name).toList());
   }
 
+  TenantPartitions listPartitions(String name) {
+    TenantRow tenant = Checks.getTenant(catalog, principal, name);
+    BitSet present = catalog.getTenantPartitions(tenant.id());
+    PartitionSet former = tenant.formerPartitions();
+    BitSet withTotals =
+        former == null ? catalog.getPartitions() : former.withPartitions(present).toBitSet();
+    return new TenantPartitions(
+        present.stream().boxed().toList(), withTotals.stream().boxed().toList());
+  }
+
   Tenants listTenants() {
     return new Tenants(
         catalog.getTenants().stream()
@@ -103,7 +120,12 @@ final class TenantCommands {
             .sorted()
             .toList();
     TenantRow changed =
-        new TenantRow(tenant.id(), name, tenant.quotas().withLimits(limits), pinnedKinds);
+        new TenantRow(
+            tenant.id(),
+            name,
+            tenant.quotas().withLimits(limits),
+            pinnedKinds,
+            tenant.formerPartitions());
     if (!changed.equals(tenant)) {
       transaction.put(changed);
     }
@@ -122,7 +144,8 @@ final class TenantCommands {
       List<Quotas.Kind> pinnedKinds =
           tenant.quotas().listPinnedKinds(tenant.pinnedKinds(), previous);
       Quotas quotas = tenant.quotas().withDefaults(defaults, pinnedKinds);
-      TenantRow changed = new TenantRow(tenant.id(), tenant.name(), quotas, pinnedKinds);
+      TenantRow changed =
+          new TenantRow(tenant.id(), tenant.name(), quotas, pinnedKinds, tenant.formerPartitions());
       if (!changed.equals(tenant)) {
         transaction.put(changed);
       }

@@ -1,18 +1,10 @@
 package dev.pawl.client.internal.admin;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.client.internal.transport.Retries;
-import dev.pawl.protocol.CatalogRequest.ListStreams;
-import dev.pawl.protocol.CatalogRequest.Streams;
-import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.ForwardedCount;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Routing;
-import dev.pawl.protocol.StreamDefinition;
-import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,14 +13,14 @@ import java.util.stream.IntStream;
  * the other order, such a message could create its instance again.
  */
 public final class KeyErasure {
-  private static final Duration CATALOG_TIMEOUT = Duration.ofMillis(500);
 
   private KeyErasure() {}
 
-  public static void eraseKey(PawlClient client, String tenant, EraseKey request) {
+  /** {@code senders} must include the partitions of all of the tenant's streams. */
+  public static void eraseKey(PawlClient client, EraseKey request, List<Integer> senders) {
     int streamId = request.streamId();
     int owner = client.getStreamRouting(streamId).getPartition(request.encodeKey());
-    List<Integer> senders = listSenders(client, tenant);
+
     List<ForwardedCount> counts =
         PawlClient.await(
             PawlClient.collectResults(
@@ -44,30 +36,6 @@ public final class KeyErasure {
       PawlClient.await(client.call(owner, request));
     } catch (PawlException e) {
       throw senderErasures.isEmpty() ? e : e.toUnknownOutcome(partialEffect);
-    }
-  }
-
-  /**
-   * Returns the tenant's partitions, or all while the catalog has no leader that could name them.
-   */
-  private static List<Integer> listSenders(PawlClient client, String tenant) {
-    try {
-      Streams reply =
-          PawlClient.await(
-              client.call(
-                  Routing.CATALOG_GROUP,
-                  new ListStreams(tenant),
-                  client.extendTimeout(CATALOG_TIMEOUT)));
-      BitSet partitions = new BitSet();
-      for (StreamDefinition stream : reply.streams()) {
-        partitions.or(client.getRouting().partitioner().getSlices(stream).toPartitionSet());
-      }
-      return partitions.stream().boxed().toList();
-    } catch (PawlException e) {
-      if (!Retries.isRetriable(e.getCode())) {
-        throw e;
-      }
-      return client.listPartitions(PartitionRequest.ALL_STREAMS);
     }
   }
 }

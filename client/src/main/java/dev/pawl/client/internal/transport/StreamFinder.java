@@ -6,13 +6,17 @@ import static java.util.Objects.requireNonNullElse;
 import dev.pawl.client.Delegation;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.ListTenantPartitions;
+import dev.pawl.protocol.CatalogRequest.TenantPartitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.FindStream;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.CheckedStream;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -107,6 +111,28 @@ public final class StreamFinder {
     }
     // Only the leader can say that no stream has the name.
     return await(client.call(Routing.CATALOG_GROUP, describe));
+  }
+
+  /** Returns all partitions in a cluster without slices, and while the catalog has no leader. */
+  public TenantPartitions findTenantPartitions(String tenant, StreamResolver resolver) {
+    if (client.getRouting().clusterVersion() >= ClusterFeature.SLICES.getVersion()) {
+      try {
+        TenantPartitions found =
+            await(
+                client.call(
+                    Routing.CATALOG_GROUP,
+                    new ListTenantPartitions(tenant),
+                    client.extendTimeout(LEADER_TIMEOUT)));
+        await(resolver.requirePartition(found.withTotals().stream().reduce(0, Math::max)));
+        return found;
+      } catch (PawlException e) {
+        if (!Retries.isRetriable(e.getCode())) {
+          throw e;
+        }
+      }
+    }
+    List<Integer> all = client.listPartitions(PartitionRequest.ALL_STREAMS);
+    return new TenantPartitions(all, all);
   }
 
   /** Asks the stream's partitions in turn until one answers, and throws its error if it has one. */
