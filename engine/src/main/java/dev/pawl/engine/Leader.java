@@ -65,7 +65,8 @@ final class Leader {
             loop.scheduler(),
             loop.clock(),
             loop.metrics(),
-            activation);
+            activation,
+            loop.editFinder());
     waiting = new WaitingWork(scheduler, activation);
     readiness =
         new LeaderReadiness(

@@ -2,6 +2,7 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.engine.log.CompressedInputs;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Change;
@@ -55,7 +56,8 @@ class LoggedStatesTest {
 
     assertThat(RecordCursor.getRecordsEnd(fixture.replica.log.getLast()))
         .isBetween(STATE_BYTES, STATE_BYTES + 200);
-    assertThat(fixture.replica.log.getLast().length).isGreaterThan(3 * STATE_BYTES);
+    assertThat(CompressedInputs.decompressEntry(fixture.replica.log.getLast()))
+        .hasSizeGreaterThan(3 * STATE_BYTES);
     fixture.restart();
     assertThat(fixture.getState("k")).isEqualTo("c".repeat(STATE_BYTES));
     assertThat(replay()).extracting(Replay::isMatch, Replay::stepCount).containsExactly(true, 3L);

@@ -16,6 +16,12 @@ final class StagedBytes {
   /** The bytes that one element of {@link #writtenWords} covers. */
   private static final int GROUP_BYTES = Long.SIZE * Long.BYTES;
 
+  /** A longer write is first compared with the base, which takes a tenth of the time of an XOR. */
+  private static final int MIN_COMPARED_BYTES = 256;
+
+  /** What follows an isolated difference is staged up to this length without a comparison. */
+  private static final int MIN_CHUNK_BYTES = 64;
+
   private final Slice base;
 
   /** The XOR of the base and the current bytes, both padded with zeros. */
@@ -46,8 +52,12 @@ final class StagedBytes {
 
   private void clearWords() {
     for (int group = firstGroup; group < endGroup; group++) {
-      for (long words = writtenWords[group]; words != 0; words &= words - 1) {
-        Bytes.putLong(difference, getFirstOffset(group, words), 0);
+      if (writtenWords[group] == -1) {
+        Arrays.fill(difference, group * GROUP_BYTES, (group + 1) * GROUP_BYTES, (byte) 0);
+      } else {
+        for (long words = writtenWords[group]; words != 0; words &= words - 1) {
+          Bytes.putLong(difference, getFirstOffset(group, words), 0);
+        }
       }
       writtenWords[group] = 0;
     }
@@ -87,10 +97,47 @@ final class StagedBytes {
   }
 
   void write(int offset, byte[] source, int sourceOffset, int length) {
-    if (length > 0) {
-      xorWithBase(offset, source, sourceOffset, difference, offset, length);
-      markWritten(offset, length);
+    int comparedLength = length < MIN_COMPARED_BYTES ? 0 : getBaseLength(offset, length);
+    if (comparedLength > 0) {
+      stageDifferences(offset, source, sourceOffset, comparedLength);
     }
+    if (comparedLength < length) {
+      stage(
+          offset + comparedLength, source, sourceOffset + comparedLength, length - comparedLength);
+    }
+  }
+
+  /** Like {@link #stage}, but skips what equals the base: most of a state that is encoded again. */
+  private void stageDifferences(int offset, byte[] source, int sourceOffset, int length) {
+    int writtenStart = Math.max(offset, firstGroup * GROUP_BYTES);
+    int writtenEnd = Math.min(offset + length, endGroup * GROUP_BYTES);
+    if (writtenStart < writtenEnd) {
+      Arrays.fill(difference, writtenStart, writtenEnd, (byte) 0);
+    }
+    int baseOffset = base.getOffset() + offset;
+    int chunkBytes = MIN_CHUNK_BYTES;
+    for (int index = 0; index < length; index += chunkBytes) {
+      int equalBytes =
+          Arrays.mismatch(
+              base.getArray(),
+              baseOffset + index,
+              baseOffset + length,
+              source,
+              sourceOffset + index,
+              sourceOffset + length);
+      if (equalBytes < 0) {
+        return;
+      }
+      index += equalBytes;
+      // Chunks grow while the differences are dense, so that those take few comparisons.
+      chunkBytes = equalBytes < MIN_CHUNK_BYTES ? 2 * chunkBytes : MIN_CHUNK_BYTES;
+      stage(offset + index, source, sourceOffset + index, Math.min(chunkBytes, length - index));
+    }
+  }
+
+  private void stage(int offset, byte[] source, int sourceOffset, int length) {
+    xorWithBase(offset, source, sourceOffset, difference, offset, length);
+    markWritten(offset, length);
   }
 
   private void xorWithBase(
@@ -148,7 +195,9 @@ final class StagedBytes {
   private boolean writeRuns(WireWriter writer, DeltaRuns runs) {
     int lastRunEnd = 0;
     for (int group = firstGroup; group < endGroup; group++) {
-      for (long words = writtenWords[group]; words != 0; words &= words - 1) {
+      for (long words = writtenWords[group];
+          words != 0 && lastRunEnd < (group + 1) * GROUP_BYTES;
+          words &= words - 1) {
         int offset = getFirstOffset(group, words);
         if (offset >= lastRunEnd && getWord(offset) != 0) {
           lastRunEnd = writeRun(writer, runs, offset, lastRunEnd);

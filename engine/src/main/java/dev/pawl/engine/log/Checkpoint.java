@@ -1,8 +1,10 @@
 package dev.pawl.engine.log;
 
 import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.api.Callback;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a callback, before it is logged. It depends on no entry, so that any later one can
@@ -19,6 +21,9 @@ public final class Checkpoint {
 
   private static final int RETAINED_BUFFER_BYTES = 256 << 10;
 
+  /** An {@link EditDelta} would save too little of a smaller delta. */
+  private static final int MIN_CONVERTED_BYTES = 192;
+
   private final DeltaRuns runs = new DeltaRuns();
   private WireWriter effects = new WireWriter();
   private WireWriter spareEffects = new WireWriter(0);
@@ -26,6 +31,8 @@ public final class Checkpoint {
 
   /** Where the effects have the bytes of a {@link FullState}, or 0. */
   int fullStateOffset;
+
+  boolean hasEditDelta;
 
   int moduleId;
   long generation;
@@ -49,6 +56,7 @@ public final class Checkpoint {
     runs.clear();
     isStateOnly = false;
     fullStateOffset = 0;
+    hasEditDelta = false;
     return this;
   }
 
@@ -97,20 +105,37 @@ public final class Checkpoint {
   }
 
   public boolean mayHaveLargeDelta() {
-    return effects.getSize() >= FullState.MIN_BYTES && generation != 0;
+    return effects.getSize() >= MIN_CONVERTED_BYTES && generation != 0;
   }
 
-  /** Replaces the delta of {@code oldState} by a {@link FullState}, if that is about as large. */
-  public void convertLargeDelta(Slice oldState) {
-    if (FullState.isWorthwhile(effects.toReader(), oldState.getLength())) {
-      WireWriter converted = spareEffects;
-      converted.truncate(0);
+  /**
+   * Replaces the delta of {@code oldState} by an {@link EditDelta} if that is much smaller, or else
+   * by a {@link FullState} if that is about as large.
+   *
+   * @param editFinder null if some node may not know edit deltas
+   */
+  public void convertLargeDelta(Slice oldState, @Nullable EditFinder editFinder) {
+    WireReader rest = effects.toReader();
+    Delta.skip(rest);
+    int deltaBytes = rest.getPosition();
+    WireWriter converted = spareEffects;
+    converted.truncate(0);
+    // The search reads the whole state, which a small change to a large one must not cost.
+    if (editFinder != null
+        && deltaBytes >= Math.max(MIN_CONVERTED_BYTES, oldState.getLength() / 8)
+        && editFinder.tryConvert(effects.toReader(), oldState, deltaBytes / 2, converted)) {
+      converted.writeRaw(effects.getArray(), deltaBytes, rest.getRemaining());
+      hasEditDelta = true;
+    } else if (effects.getSize() >= FullState.MIN_BYTES
+        && FullState.isWorthwhile(effects.toReader(), oldState.getLength())) {
       fullStateOffset = FullState.convertEffects(effects.toReader(), oldState, converted);
-      spareEffects = effects.getSize() > RETAINED_BUFFER_BYTES ? new WireWriter(0) : effects;
-      effects = converted;
-      flags &= ~IN_PLACE_FLAG;
-      isStateOnly = false;
+    } else {
+      return;
     }
+    spareEffects = effects.getSize() > RETAINED_BUFFER_BYTES ? new WireWriter(0) : effects;
+    effects = converted;
+    flags &= ~IN_PLACE_FLAG;
+    isStateOnly = false;
   }
 
   /** Returns whether the callback's only effect is to overwrite {@link #getRuns} of the state. */

@@ -130,18 +130,23 @@ public final class Delta {
 
   /** Reads a delta, and returns the version that follows {@code older}. */
   public static byte[] redo(WireReader reader, byte[] older) {
-    return convert(reader, older, readNewSize(reader, older.length));
+    return EditDelta.isNext(reader)
+        ? EditDelta.redo(reader, older)
+        : convert(reader, older, readNewSize(reader, older.length));
   }
 
   /** Reads a delta, and returns the version that precedes {@code newer}. */
   public static byte[] undo(WireReader reader, byte[] newer) {
+    if (EditDelta.isNext(reader)) {
+      return EditDelta.undo(reader, newer);
+    }
     int head = reader.readCount();
     int oldSize = head / 2;
     checkSize(head % 2 == 0 ? oldSize : reader.readCount(), newer.length);
     return convert(reader, newer, oldSize);
   }
 
-  private static void checkSize(int expectedSize, int actualSize) {
+  static void checkSize(int expectedSize, int actualSize) {
     if (expectedSize != actualSize) {
       throw new IllegalStateException(
           "a delta for " + expectedSize + " bytes was applied to " + actualSize + " bytes");

@@ -32,6 +32,7 @@ final class DeltaMerger {
   private int[] messageFields = new int[SLOT_COUNT];
 
   private int fieldCount;
+  private int messageSlotIndex;
   private boolean isMessageMergeable;
 
   void clear() {
@@ -48,12 +49,13 @@ final class DeltaMerger {
   /** Notes a message's subject. {@link #addCheckpoint} follows for each module of its stream. */
   void addMessage(long keyHash, LogRecord subject, int subjectIndex, boolean isMergeable) {
     isMessageMergeable = isMergeable && fieldCount < START_MASK;
+    messageSlotIndex = getSlotIndex(keyHash);
     if (!isMessageMergeable) {
-      slots[getSlotIndex(keyHash)] = 0;
+      slots[messageSlotIndex] = 0;
       return;
     }
     int start = reserveFields(CHECKPOINTS);
-    slots[getSlotIndex(keyHash)] = getTag(keyHash) | (start + 1);
+    slots[messageSlotIndex] = getTag(keyHash) | (start + 1);
     messageFields[start + STREAM_ID] = subject.streamId;
     messageFields[start + SUBJECT_INDEX] = subjectIndex;
     messageFields[start + KEY_OFFSET] = subject.keyOffset;
@@ -61,7 +63,10 @@ final class DeltaMerger {
   }
 
   void addCheckpoint(int effectsOffset, Checkpoint checkpoint) {
-    if (isMessageMergeable) {
+    if (isMessageMergeable && checkpoint.hasEditDelta) {
+      isMessageMergeable = false;
+      slots[messageSlotIndex] = 0;
+    } else if (isMessageMergeable) {
       DeltaRuns runs = checkpoint.getRuns();
       int start = reserveFields(1 + runs.getCopyLength());
       // A negative offset is that of a full state's bytes.

@@ -20,6 +20,8 @@ public final class EffectComparison {
     mergedEffects = recorded == null ? total : null;
     if (recorded != null && FullState.isNext(new WireReader(recorded))) {
       total = FullState.replaceDelta(replayed, replayedState);
+    } else if (recorded != null && EditDelta.isNext(new WireReader(recorded))) {
+      return isMerged && EditDelta.areEffectsEquivalent(recorded, replayed, replayedState);
     }
     return isMerged && (recorded == null || Arrays.equals(recorded, total));
   }

@@ -29,25 +29,25 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
     boolean isExtract = (byte) extract.readByte() == TenantExtracts.FORMAT;
     WireReader recordIndexes = new WireReader(isExtract ? extract.readSized() : Bytes.EMPTY);
     byte[] entry = isExtract ? extract.readSized() : Format1Entry.translate(stored, 0);
+    if (CompressedInputs.isCompressed(entry) && !RecordCursor.hasRecord(entry, this::isSelected)) {
+      return events;
+    }
     RecordCursor record = new RecordCursor().openEntry(entry);
-    InputCursor inputs = new InputCursor(entry);
+    InputCursor inputs = hasInputs ? new InputCursor(entry) : null;
     for (int recordCount = 0; record.advance(); recordCount++) {
       int recordIndex = isExtract ? recordIndexes.readCount() : recordCount;
-      if (hasInputs) {
+      if (inputs != null) {
         inputs.follow(record);
       }
-      if (!hasEvents(record) || record.getModuleId() != moduleId) {
+      if (!isSelected(record)) {
         continue;
       }
       String key = record.getKey().decodeText();
-      if (!keyFilter.test(key)) {
-        continue;
-      }
       Location location = new Location(entryIndex, recordIndex);
       if (isStart(record)) {
         events.add(readStart(key, location, record));
       }
-      if (record.getType() == RecordType.CHECKPOINT && hasInputs) {
+      if (record.getType() == RecordType.CHECKPOINT && inputs != null) {
         Invocation invocation = inputs.copyInvocation(record);
         for (Invocation next : inputs.copyMergedInvocations(record)) {
           events.add(new RecordedCallback(key, location, invocation, false, Bytes.EMPTY));
@@ -60,6 +60,12 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
       }
     }
     return events;
+  }
+
+  private boolean isSelected(RecordCursor record) {
+    return hasEvents(record)
+        && record.getModuleId() == moduleId
+        && keyFilter.test(record.getKey().decodeText());
   }
 
   static boolean hasEvents(RecordCursor record) {

@@ -18,7 +18,8 @@ public final class InputCursor {
   private int subjectIndex = -1;
   private byte[] seed = Bytes.EMPTY;
 
-  public InputCursor(byte[] entry) {
+  public InputCursor(byte[] stored) {
+    byte[] entry = CompressedInputs.decompressEntry(stored);
     reader = new WireReader(entry, RecordCursor.getRecordsEnd(entry), entry.length);
   }
 

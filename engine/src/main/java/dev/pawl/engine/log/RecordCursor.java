@@ -3,6 +3,7 @@ package dev.pawl.engine.log;
 import dev.pawl.protocol.node.FormatVersions;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
+import java.util.function.Predicate;
 
 /**
  * Steps through the records of an entry without allocating; see {@link RecordType} for the format.
@@ -50,9 +51,19 @@ public final class RecordCursor extends LogRecord {
     return new RecordCursor().openEntry(entry).header;
   }
 
+  static boolean hasRecord(byte[] entry, Predicate<RecordCursor> filter) {
+    for (RecordCursor record = new RecordCursor().openEntry(entry); record.advance(); ) {
+      if (filter.test(record)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Reads the header of an entry, which has passed {@link Format1Entry#translate}. */
   public RecordCursor openEntry(byte[] entry) {
-    FormatVersions.requireSupported("a log entry", Byte.toUnsignedInt(entry[0]), FORMAT_VERSION);
+    FormatVersions.requireSupported(
+        "a log entry", Byte.toUnsignedInt(entry[0]), CompressedInputs.FORMAT_VERSION);
     reader.wrap(entry, RECORDS_END_OFFSET + Integer.BYTES, getRecordsEnd(entry));
     header = EntryHeader.readFrom(reader);
     resetFields(header);

@@ -12,7 +12,7 @@ package dev.pawl.engine.log;
  *
  * <p>An entry is atomic. A {@link #SUBJECT} names the key of the instance records that follow it,
  * so a fan-out stores the key and the payload once. Only replay reads the inputs: a replica can
- * apply an entry that ends before them.
+ * apply an entry that ends before them. They may be {@link CompressedInputs}.
  *
  * <p>The partition's position, from which generations are taken, rises only by the steps that
  * records state, and by their sends. So it does not depend on how many records describe a change.

@@ -45,7 +45,14 @@ public final class TenantExtracts implements HistorySplitter {
     if (groupId == Replica.CATALOG_GROUP_ID) {
       return;
     }
-    byte[] entry = Format1Entry.translate(payload, 0);
+    if (CompressedInputs.isCompressed(payload)) {
+      CompressedInputs.readTenantSizes(payload, sizes);
+    } else {
+      measureEntry(Format1Entry.translate(payload, 0), sizes);
+    }
+  }
+
+  static void measureEntry(byte[] entry, SizeConsumer sizes) {
     InputCursor inputs = new InputCursor(entry);
     IntArrayList subjectTenantIds = new IntArrayList();
     int tenantId = -1;
@@ -87,6 +94,11 @@ public final class TenantExtracts implements HistorySplitter {
       return extractsByTenantId;
     }
     byte[] entry = Format1Entry.translate(payload, 0);
+    if (CompressedInputs.isCompressed(entry)
+        && !RecordCursor.hasRecord(
+            entry, it -> it.getType() == RecordType.SUBJECT && ownerFilter.test(it.tenantId))) {
+      return extractsByTenantId;
+    }
     Map<Integer, ExtractWriter> writersByTenantId = new TreeMap<>();
     RecordCursor record = new RecordCursor().openEntry(entry);
     InputCursor inputs = new InputCursor(entry);

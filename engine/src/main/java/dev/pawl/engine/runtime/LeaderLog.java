@@ -9,6 +9,8 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.log.Checkpoint;
+import dev.pawl.engine.log.CompressedInputs;
+import dev.pawl.engine.log.EditFinder;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
 import dev.pawl.engine.log.Invocation;
@@ -58,6 +60,8 @@ public final class LeaderLog {
   private final Clock clock;
   private final EngineMetrics metrics;
   private final Runnable onPendingWork;
+  private final EditFinder editFinder;
+  private final CompressedInputs compressor = new CompressedInputs();
   private final EntryWriter entry = new EntryWriter();
   private final EntryUsage usage = new EntryUsage(this::appendTotals);
   private final EntryRolloutCounts rolloutCounts =
@@ -82,8 +86,10 @@ public final class LeaderLog {
       Scheduler scheduler,
       Clock clock,
       EngineMetrics metrics,
-      Runnable onPendingWork) {
+      Runnable onPendingWork,
+      EditFinder editFinder) {
     this.onPendingWork = onPendingWork;
+    this.editFinder = editFinder;
     this.replica = replica;
     this.state = state;
     this.applier = applier;
@@ -402,7 +408,9 @@ public final class LeaderLog {
     if (checkpoint.mayHaveLargeDelta()) {
       byte[] instance =
           state.getInstances().find(checkpoint.getModuleId(), execution.getInvocation().getKey());
-      checkpoint.convertLargeDelta(Instances.viewState(requireNonNull(instance), new Slice()));
+      checkpoint.convertLargeDelta(
+          Instances.viewState(requireNonNull(instance), new Slice()),
+          hasCompactEntries() ? editFinder : null);
     }
     if (checkpoint.startsLifetime()) {
       entry.advancePosition();
@@ -414,6 +422,11 @@ public final class LeaderLog {
     }
     LogRecord record = entry.writeCheckpoint(checkpoint);
     applier.applyCheckpoint(record, entry.getArray(), step.slot);
+  }
+
+  private boolean hasCompactEntries() {
+    return directory.getRevision() >= 0
+        && directory.getDefinitions().isEnabled(ClusterFeature.COMPACT_ENTRIES);
   }
 
   private void addUsage(ActiveStream stream, Execution execution) {
@@ -491,7 +504,9 @@ public final class LeaderLog {
       rolloutCounts.drain();
       byte[] payload = entry.close();
       applier.releaseEntry();
-      proposalListener.accept(payload, replica.propose(payload));
+      long index =
+          replica.propose(hasCompactEntries() ? compressor.compressEntry(payload) : payload);
+      proposalListener.accept(payload, index);
     }
     for (GatedAction action : awaitingCommit) {
       replica.afterCommit(action);

@@ -3,6 +3,8 @@ package dev.pawl.engine.runtime;
 import dev.pawl.engine.directory.ModuleProvider;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.ExecutionPool;
+import dev.pawl.engine.log.CompressedInputs;
+import dev.pawl.engine.log.EditFinder;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.memory.MemoryBudget;
@@ -21,6 +23,7 @@ public record LoopServices(
     StreamDirectory directory,
     MemoryBudget budget,
     QueueBudget queueBudget,
+    EditFinder editFinder,
     ForwardBudget forwardBudget,
     NodeMemory memory,
     EngineMetrics metrics,
@@ -36,6 +39,7 @@ public record LoopServices(
     long memoryBudgetBytes = config.memoryBudgetBytes();
     Scheduler scheduler =
         new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes) - 1, memoryBudgetBytes);
+    CompressedInputs.initialize();
     EngineMetrics metrics = new EngineMetrics();
     StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
     MemoryBudget instanceBudget = new MemoryBudget(memoryBudgetBytes);
@@ -47,6 +51,7 @@ public record LoopServices(
         directory,
         instanceBudget,
         new QueueBudget(config.queueBudgetBytes(), instanceBudget),
+        new EditFinder(),
         new ForwardBudget(memoryBudgetBytes, config.memory().getOutboxBytes() / config.loopCount()),
         config.memory(),
         metrics,

@@ -2,6 +2,7 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.EditDelta;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.FullState;
 import dev.pawl.engine.log.LogRecord;
@@ -186,7 +187,10 @@ final class InstanceRecordApplier {
 
   private void applyCheckpoint(LogRecord record, byte[] entry, int slot) {
     record.openEffects(entry, effects);
-    byte[] instance = FullState.isNext(effects) ? applyFullState(slot) : applyStateDelta(slot);
+    byte[] instance =
+        EditDelta.isNext(effects)
+            ? applyEditDelta(slot)
+            : FullState.isNext(effects) ? applyFullState(slot) : applyStateDelta(slot);
     int stateSize = Instances.getStateSize(instance);
 
     int timersSize = Delta.readNewSize(effects, Instances.getTimersSize(instance));
@@ -213,6 +217,22 @@ final class InstanceRecordApplier {
     return markDirty(
         instance,
         Delta.applyRuns(effects, instance, Instances.getStateOffset(instance), stateSize));
+  }
+
+  private byte[] applyEditDelta(int slot) {
+    byte[] before = table.get(slot);
+    collector.unmarkLogged(before);
+    int oldSize = Instances.getStateSize(before);
+    int newSize = EditDelta.readNewSize(effects, oldSize);
+    byte[] instance = Instances.copyWithoutState(before, newSize);
+    int keptLength =
+        EditDelta.applyEdits(
+            effects,
+            Instances.viewState(before, new Slice()),
+            instance,
+            Instances.getStateOffset(instance));
+    table.replace(slot, instance);
+    return markDirty(instance, HEAD_PAGE | Delta.getPages(keptLength, Math.max(oldSize, newSize)));
   }
 
   private byte[] applyFullState(int slot) {

@@ -90,6 +90,9 @@ public enum ClusterFeature {
   /** The catalog may cast the vote of a partition's silent voter. */
   TAKEOVERS(4),
 
+  /** An entry may have compressed inputs, and deltas of states in which bytes have moved. */
+  COMPACT_ENTRIES(4),
+
   /** Module versions may have the execution level of this name. */
   THIRD_SCRIPT_ENGINE(4),
   /** Binaries and configurations are files outside the catalog, on the nodes that need them. */

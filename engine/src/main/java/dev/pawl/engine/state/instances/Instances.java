@@ -66,6 +66,18 @@ public final class Instances {
     return resized;
   }
 
+  /** Returns a copy whose state is {@code stateSize} zeros. */
+  public static byte[] copyWithoutState(byte[] instance, int stateSize) {
+    int stateOffset = getStateOffset(instance);
+    int timersSize = getTimersSize(instance);
+    byte[] copy = new byte[stateOffset + stateSize + timersSize];
+    System.arraycopy(instance, 0, copy, 0, stateOffset);
+    System.arraycopy(
+        instance, getTimersOffset(instance), copy, stateOffset + stateSize, timersSize);
+    Bytes.putInt(copy, STATE_SIZE_OFFSET, stateSize);
+    return copy;
+  }
+
   static boolean hasIdentity(byte[] instance, int moduleId, Slice key) {
     return getModuleId(instance) == moduleId
         && key.hasSameBytes(instance, KEY_OFFSET, Bytes.getInt(instance, KEY_LENGTH_OFFSET));

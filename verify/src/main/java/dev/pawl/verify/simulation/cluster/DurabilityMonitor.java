@@ -1,7 +1,9 @@
 package dev.pawl.verify.simulation.cluster;
 
+import dev.pawl.engine.log.CompressedInputs;
 import dev.pawl.protocol.time.MonotonicTime;
 import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.replication.Replica;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.HistorySplitter;
 import dev.pawl.storage.LogEntry;
@@ -18,7 +20,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
- * Watches every node's log for payloads and outputs, without decoding its entries: each starts with
+ * Watches every node's log for payloads and outputs, without decoding its records: each starts with
  * {@link #MARKER} and a unique token, which is the message id or the callback's random value.
  */
 public final class DurabilityMonitor {
@@ -147,7 +149,7 @@ public final class DurabilityMonitor {
       tenantHistory.onAppend(groupId, entry, previousTerm);
       List<Copies> entryCopies =
           copiesByEntry.computeIfAbsent(
-              new EntryId(groupId, entry.index(), entry.term()), _ -> findCopies(entry.payload()));
+              new EntryId(groupId, entry.index(), entry.term()), _ -> findCopies(groupId, entry));
       for (Copies copies : entryCopies) {
         Append append = new Append(nodeId, groupId, entry.index(), entry.term(), copies);
         appendsSinceSync.add(append);
@@ -155,7 +157,11 @@ public final class DurabilityMonitor {
       }
     }
 
-    private List<Copies> findCopies(byte[] payload) {
+    private List<Copies> findCopies(int groupId, LogEntry entry) {
+      byte[] payload =
+          groupId != Replica.CATALOG_GROUP_ID && entry.type() == LogEntry.COMMAND
+              ? CompressedInputs.decompressEntry(entry.payload())
+              : entry.payload();
       List<Copies> found = new ArrayList<>();
       for (int offset = 0; offset + 2 * Long.BYTES <= payload.length; offset++) {
         if (Bytes.getLong(payload, offset) == MARKER) {

@@ -25,6 +25,7 @@ public final class GuestModel {
   static final int TRAPPING_TIMER = 3;
   private static final int REPEATING_TIMER = 1;
   private static final int EXPIRING_TIMER = 2;
+  private static final int WINDOW_WORD_COUNT = 80;
   private static final int REPEAT_DELAY_MILLIS = 50;
 
   private final String key;
@@ -84,7 +85,7 @@ public final class GuestModel {
       case RESIZE -> state = Arrays.copyOf(state, input.argument());
       case TRUNCATE_AND_RESIZE ->
           state = Arrays.copyOf(Arrays.copyOf(state, Long.BYTES), input.argument());
-      case FILL -> Arrays.fill(state, Long.BYTES, state.length, (byte) digest);
+      case FILL -> fillState(digest);
       case SET_TIMER ->
           deadlinesByTimer.put(input.argument(), recorded.timeMillis() + input.delayMillis());
       case CANCEL_TIMER -> deadlinesByTimer.remove(input.argument());
@@ -98,6 +99,16 @@ public final class GuestModel {
       case EMIT_THREE -> 3;
       default -> 1;
     };
+  }
+
+  private void fillState(long digest) {
+    Arrays.fill(state, Long.BYTES, state.length, (byte) digest);
+    byte[] window = new byte[WINDOW_WORD_COUNT * Long.BYTES];
+    for (int index = 0; index < WINDOW_WORD_COUNT; index++) {
+      Bytes.putLong(window, index * Long.BYTES, mix(index + (digest & 7), -1));
+    }
+    System.arraycopy(
+        window, 0, state, Long.BYTES, Math.min(window.length, state.length - Long.BYTES));
   }
 
   private int applyTimer(GuestOutput recorded) {

@@ -101,6 +101,18 @@
     (call $state_resize (i32.const 100))
     (unreachable))
 
+  ;; Stores 80 words of one sequence, from one of eight starts, so that bytes of the state move.
+  (func $store_window
+    (local $index i32)
+    (loop $next
+      (i64.store offset=8192
+        (i32.shl (local.get $index) (i32.const 3))
+        (call $mix
+          (i64.add (i64.extend_i32_u (local.get $index)) (i64.and (global.get $digest) (i64.const 7)))
+          (i64.const -1)))
+      (local.set $index (i32.add (local.get $index) (i32.const 1)))
+      (br_if $next (i32.lt_u (local.get $index) (i32.const 80)))))
+
   (func $is_random_odd (result i32)
     (i32.and (i32.wrap_i64 (global.get $random)) (i32.const 1)))
 
@@ -121,6 +133,7 @@
       (call $state_resize (i32.const 8))
       (return (call $state_resize (local.get $argument))))
       (memory.fill (i32.const 8192) (i32.wrap_i64 (global.get $digest)) (call $state_size))
+      (call $store_window)
       (return
         (call $state_write
           (i32.const 8) (i32.const 8192) (i32.sub (call $state_size) (i32.const 8)))))
