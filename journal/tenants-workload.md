@@ -87,3 +87,8 @@ that use them ran 200,000 messages each in Node, with every inexact result of `M
 
 `RulesTest` compares the sandbox with the oracle for each rule, and checks the weights and the state sizes. It also gives the oracle a lost, a repeated and a swapped message, and each must still show
 in the state 395 messages later, when the windows have forgotten it. `TenantsWorkloadTest` checks the traffic's shape; it found reports of 298 bytes. `WorkerdBenchmarkTest` deploys changed modules, and the verification must fail.
+
+## The default fuel quota
+
+Once scripts ran natively, the closed-loop preload exceeded the largest tenant's `fuel-per-second` of 4 billion per loop, and failed with `QUOTA_EXCEEDED` (three loops, 150,000 keys). The preload now has its own producers, which retry such refusals.
+The benchmark does not raise the quota, because Pawl is measured with its defaults. At 200,000 messages/s that tenant needs about 55 billion fuel a second, or 73 billion with scripts alone, so it fits only on at least 14 or 19 evenly loaded loops.

@@ -6,7 +6,6 @@ import dev.pawl.bench.workload.Keys;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.Message;
-import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendBuffer;
 import dev.pawl.protocol.Failure;
@@ -47,10 +46,10 @@ final class KeySender implements AutoCloseable {
       SendHistory history,
       BitSet unaffectedKeys,
       Tenants tenants,
-      PawlClient client) {
+      Producer producer) {
     this.workload = workload;
     this.history = history;
-    producer = client.createProducer();
+    this.producer = producer;
     payload = new byte[workload.getMaxPayloadSize()];
     message = Message.of(keyName, payload);
     tenantByStream = new int[workload.getStreamCount()];

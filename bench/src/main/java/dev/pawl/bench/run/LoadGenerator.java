@@ -42,7 +42,7 @@ final class LoadGenerator {
   }
 
   /** Creates every instance, as fast as the cluster allows. */
-  void preload() throws InterruptedException {
+  static void preload(KeySender sender, SendHistory history) throws InterruptedException {
     for (int index = 0;
         index < history.getKeyCount() && sender.getFirstFailure() == null;
         index++) {

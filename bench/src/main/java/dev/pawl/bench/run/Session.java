@@ -12,6 +12,8 @@ import dev.pawl.bench.verification.Verification;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
+import dev.pawl.client.ProducerOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -98,17 +100,28 @@ public final class Session implements AutoCloseable {
             : placement.findKeysWithoutReplica(client.getRouting(), faultyNodeId);
     List<CompletableFuture<?>> tasks = new ArrayList<>();
     for (SendHistory history : histories) {
-      var sender = new KeySender(workload, history, unaffectedKeys, tenants, client);
+      var sender =
+          new KeySender(workload, history, unaffectedKeys, tenants, client.createProducer());
       senders.add(sender);
       var generator =
           new LoadGenerator(
               sender, history, workload.createKeySelector(history.getKeys()), options.seed());
       generators.add(generator);
-      tasks.add(startTask(generator::preload));
+      tasks.add(startTask(() -> preloadKeys(history)));
     }
     tasks.forEach(PawlClient::await);
     // Promotes the long-lived objects now, so that no pause in the timed part has to copy them.
     System.gc();
+  }
+
+  /**
+   * A bulk load waits at a tenant's rate quota. The timed traffic's refusals are counted instead.
+   */
+  private void preloadKeys(SendHistory history) throws InterruptedException {
+    Producer producer = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(true));
+    try (var sender = new KeySender(workload, history, new BitSet(), tenants, producer)) {
+      LoadGenerator.preload(sender, history);
+    }
   }
 
   /** Sends at a fixed rate, with the options' fault, until every answer and output has arrived. */
