@@ -117,20 +117,18 @@ public final class OverdraftProbe {
         Bytes.getLong(state, 2 * Long.BYTES));
   }
 
+  /** The source is named, because an ephemeral one expires during a long pause. */
   private void sendMessage(ProbeStream stream, int partition) {
-    long sourceId = Sources.getEphemeralId(environment.getRandom().nextLong());
-    Message message = stream.createMessage(partition, sourceId, 0, GuestInput.Action.IGNORE);
-    client.callUntilSuccess(
-        partition,
-        new GetSourceEpoch(),
-        issued -> sendUntilAcknowledged(stream, message, issued.elapsedMillis()));
+    long sourceId = Sources.getNamedId(NAME + environment.getRandom().nextLong());
+    sendUntilAcknowledged(
+        stream, stream.createMessage(partition, sourceId, 0, GuestInput.Action.IGNORE));
   }
 
-  private void sendUntilAcknowledged(ProbeStream stream, Message message, long epoch) {
+  private void sendUntilAcknowledged(ProbeStream stream, Message message) {
     stream.sendMessage(
         message,
-        epoch,
+        Sources.createNamedEpoch(1, 0) | Sources.OPEN_ON_DEMAND,
         () -> acknowledgedCount++,
-        _ -> client.scheduleRetry(() -> sendUntilAcknowledged(stream, message, epoch)));
+        _ -> client.scheduleRetry(() -> sendUntilAcknowledged(stream, message)));
   }
 }
