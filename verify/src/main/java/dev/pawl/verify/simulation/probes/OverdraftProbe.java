@@ -3,7 +3,6 @@ package dev.pawl.verify.simulation.probes;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
-import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
