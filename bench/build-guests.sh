@@ -35,6 +35,10 @@ compile_guest vehicle_distance detectors/vehicle_distance.c
 
 compile_guest depot depot.c
 compile_guest zipf zipf.c
+compile_guest emit -DEMITS_WORDS zipf.c
+compile_guest copy -DCOPIES_STATE -DSTATE_SIZE=65536 zipf.c
+compile_guest timers -DFIRINGS_PER_MESSAGE=10 zipf.c
+compile_guest cold -DSTATE_SIZE=1024 zipf.c
 compile_guest hostile hostile.c
 
 # The guests of the json workload, with Cargo's default release profile. They need Debian's

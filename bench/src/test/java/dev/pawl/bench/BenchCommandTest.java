@@ -75,6 +75,7 @@ class BenchCommandTest {
     "--workload json, 300, ack_p99_millis",
     "--workload pipeline, 300, output_p99_millis",
     "--workload zipf --all-partitions --generator-threads 3, 300, window_sync_p99_millis/0",
+    "--workload timers, 300, ack_p99_millis",
     "--workload burst, 300, backlog_drain_seconds",
     "--workload fleet --fault hostile-tenant, 300, ack_p99_during_fault_millis",
     "--workload rewrite --fault kill, 300, ack_p99_during_fault_millis"

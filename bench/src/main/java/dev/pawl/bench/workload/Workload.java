@@ -45,6 +45,11 @@ public interface Workload {
     return false;
   }
 
+  /** Returns whether an instance has its final state only once it has no timer left. */
+  default boolean hasExpiringTimers() {
+    return false;
+  }
+
   /** Creates the share of the traffic that goes to {@code keys}. */
   KeySelector createKeySelector(int[] keys);
 

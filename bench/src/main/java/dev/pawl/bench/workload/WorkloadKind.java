@@ -13,6 +13,10 @@ public enum WorkloadKind {
   JSON,
   SCRIPT,
   PIPELINE,
+  EMIT,
+  COPY,
+  TIMERS,
+  COLD,
   TENANTS;
 
   private static final int FLEET_TENANT_COUNT = 3_000;
@@ -20,7 +24,8 @@ public enum WorkloadKind {
 
   public int getDefaultKeyCount() {
     return switch (this) {
-      case ZIPF -> 1_000_000;
+      case ZIPF, EMIT, TIMERS, COLD -> 1_000_000;
+      case COPY -> 10_000;
       case TENANTS -> 1_500_000;
       default -> 2_000_000;
     };
@@ -29,9 +34,10 @@ public enum WorkloadKind {
   /** Returns the default number of messages per second. */
   public long getDefaultRate() {
     return switch (this) {
-      case REWRITE -> 50_000;
+      case REWRITE, COPY, COLD -> 50_000;
       case SCRIPT -> 100_000;
-      case TENANTS -> 200_000;
+      case TIMERS -> 20_000;
+      case TENANTS, EMIT -> 200_000;
       default -> 400_000;
     };
   }
@@ -51,7 +57,8 @@ public enum WorkloadKind {
     int tenantCount = getDefaultTenantCount(keyCount, clientCount);
     return switch (this) {
       case TENANTS -> throw new IllegalArgumentException("the tenants workload has no Java model");
-      case ZIPF -> new ZipfWorkload(seed, keyCount, clientCount);
+      case ZIPF, EMIT, COPY, TIMERS, COLD ->
+          new ZipfWorkload(this, seed, keyCount, clientCount, /* emitsAlways= */ this == EMIT);
       case JSON -> new JsonWorkload(seed, keyCount, tenantCount);
       case SCRIPT -> new ScriptWorkload(seed, keyCount, tenantCount);
       default -> new FleetWorkload(this, seed, keyCount, tenantCount);

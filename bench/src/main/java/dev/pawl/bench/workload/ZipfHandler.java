@@ -30,7 +30,11 @@ public final class ZipfHandler {
 
   /** Returns the state to which a key's first {@code payload} is applied. */
   public static byte[] createState(byte[] payload) {
-    byte[] state = new byte[STATE_SIZE];
+    return createState(payload, STATE_SIZE);
+  }
+
+  static byte[] createState(byte[] payload, int size) {
+    byte[] state = new byte[size];
     GuestMath.scrambleState(state, 0, getLong(payload, WORDS_OFFSET), 0);
     return state;
   }

@@ -3,15 +3,24 @@ package dev.pawl.bench.workload;
 import static dev.pawl.bench.workload.GuestMath.getRandom;
 import static dev.pawl.bench.workload.GuestMath.putLong;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code zipf} workload: key N has weight 1 / (N + 1)^0.99 and runs {@link ZipfHandler}. */
+/**
+ * The {@code zipf} workload: key N has weight 1 / (N + 1)^0.99 and runs {@link ZipfHandler}. Its
+ * variants each load one other part of the engine. All but {@code emit} weigh their keys equally.
+ */
 public final class ZipfWorkload implements ModeledWorkload {
   private static final double EXPONENT = 0.99;
 
+  private static final int COPY_STATE_SIZE = 65_536;
+  private static final int COLD_STATE_SIZE = 1_024;
+  private static final int FIRINGS_PER_MESSAGE = 10;
+
+  private final WorkloadKind kind;
   private final long seed;
   private final int keyCount;
   private final int tenantCount;
@@ -24,15 +33,22 @@ public final class ZipfWorkload implements ModeledWorkload {
 
   /** With {@code emitsAlways}, every message has an output, instead of 1% of them. */
   public ZipfWorkload(long seed, int keyCount, int tenantCount, boolean emitsAlways) {
+    this(WorkloadKind.ZIPF, seed, keyCount, tenantCount, emitsAlways);
+  }
+
+  ZipfWorkload(WorkloadKind kind, long seed, int keyCount, int tenantCount, boolean emitsAlways) {
+    this.kind = kind;
     this.emitsAlways = emitsAlways;
     this.seed = seed;
     this.keyCount = keyCount;
     this.tenantCount = tenantCount;
-    this.totalWeight = IntStream.range(0, keyCount).mapToDouble(ZipfWorkload::getWeight).sum();
+    this.totalWeight = IntStream.range(0, keyCount).mapToDouble(this::getWeight).sum();
   }
 
-  private static double getWeight(int key) {
-    return Math.pow(key + 1.0, -EXPONENT);
+  private double getWeight(int key) {
+    return kind == WorkloadKind.ZIPF || kind == WorkloadKind.EMIT
+        ? Math.pow(key + 1.0, -EXPONENT)
+        : 1;
   }
 
   @Override
@@ -57,7 +73,12 @@ public final class ZipfWorkload implements ModeledWorkload {
 
   @Override
   public byte[] createModule(int tenant, int moduleIndex) {
-    return GuestBinaries.readBenchmarkGuest("zipf");
+    return GuestBinaries.readBenchmarkGuest(kind.toString());
+  }
+
+  @Override
+  public boolean hasExpiringTimers() {
+    return kind == WorkloadKind.TIMERS;
   }
 
   @Override
@@ -89,20 +110,43 @@ public final class ZipfWorkload implements ModeledWorkload {
     return new Model();
   }
 
-  private static final class Model implements InstanceModel {
+  private final class Model implements InstanceModel {
     private byte[] state = {};
+    private long messageCount;
 
     @Override
     public byte @Nullable [] apply(byte[] payload) {
       if (state.length == 0) {
-        state = ZipfHandler.createState(payload);
+        state =
+            ZipfHandler.createState(
+                payload,
+                switch (kind) {
+                  case COPY -> COPY_STATE_SIZE;
+                  case COLD -> COLD_STATE_SIZE;
+                  default -> ZipfHandler.STATE_SIZE;
+                });
       }
-      return ZipfHandler.apply(state, payload);
+      messageCount++;
+      byte[] output = ZipfHandler.apply(state, payload);
+      if (output == null || kind != WorkloadKind.EMIT) {
+        return output;
+      }
+      int wordBytes = ZipfHandler.PAYLOAD_SIZE - output.length;
+      return ByteBuffer.allocate(ZipfHandler.PAYLOAD_SIZE)
+          .put(payload, ZipfHandler.WORDS_OFFSET, wordBytes)
+          .put(output)
+          .array();
     }
 
     @Override
     public byte[] getState() {
-      return state;
+      if (kind != WorkloadKind.TIMERS) {
+        return state;
+      }
+      // The counts of pending and of past firings follow.
+      byte[] whole = Arrays.copyOf(state, state.length + 2 * Long.BYTES);
+      putLong(whole, state.length + Long.BYTES, messageCount * FIRINGS_PER_MESSAGE);
+      return whole;
     }
   }
 }

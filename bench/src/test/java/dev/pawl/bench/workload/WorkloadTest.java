@@ -81,7 +81,7 @@ class WorkloadTest {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"BURST", "PIPELINE", "TENANTS"},
+      names = {"BURST", "PIPELINE", "TENANTS", "TIMERS"},
       mode = EnumSource.Mode.EXCLUDE)
   void modelMatchesGuestIncludingBacklog(WorkloadKind kind) throws Exception {
     ModeledWorkload workload = createWorkload(kind);
