@@ -11,7 +11,8 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>The interval is 0 unless waiting pays, which takes both enough bytes and frequent arrivals. So
  * a client that awaits each answer, whose arrivals a tick would slow, keeps it short. It also uses
- * only the time that commits leave: it shrinks while more than 1% of the batches are late.
+ * only the time that commits leave: it shrinks while more than 1% of the batches are late. A load
+ * that the tick does not slow gets it at lower rates; see {@link OpenLoopDetector}.
  */
 final class IntakeTick {
 
@@ -20,6 +21,13 @@ final class IntakeTick {
 
   private static final double AVERAGING_SECONDS = 0.2;
   private static final double MIN_LOAD = 1.0 / 3;
+
+  // By how much the bytes and the bursts of an open-loop load count more.
+  private static final double OPEN_LOOP_BYTE_FACTOR = 10;
+  private static final double OPEN_LOOP_BURST_FACTOR = 1.5;
+
+  /** A shorter tick would slow clients that await their answers by too little to be detected. */
+  private static final double MIN_OPEN_LOOP_FRACTION = 0.5;
 
   /** From a batch's arrival to its answer. It leaves 16 ms to the client and to disturbances. */
   static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(34);
@@ -38,6 +46,7 @@ final class IntakeTick {
 
   private final TickConfig config;
   private final double phase;
+  private final OpenLoopDetector detector;
   private final AtomicLong burstStartNanos;
   private final LongAdder burstBytes = new LongAdder();
   private double bytesPerSecond;
@@ -48,6 +57,7 @@ final class IntakeTick {
   IntakeTick(TickConfig config, int nodeId, long nowNanos) {
     phase = (nodeId - 1) * PHASE_STEP % 1;
     this.config = config;
+    detector = new OpenLoopDetector(nowNanos);
     burstStartNanos = new AtomicLong(nowNanos);
   }
 
@@ -55,7 +65,7 @@ final class IntakeTick {
     long startNanos = burstStartNanos.get();
     if (nowNanos - startNanos >= BURST_NANOS
         && burstStartNanos.compareAndSet(startNanos, nowNanos)) {
-      endBurst(nowNanos - startNanos);
+      endBurst(nowNanos - startNanos, nowNanos);
     }
     burstBytes.add(sizeBytes);
   }
@@ -73,15 +83,25 @@ final class IntakeTick {
     return interval == 0 ? nowNanos : nowNanos + interval - Math.floorMod(shiftedNanos, interval);
   }
 
-  private synchronized void endBurst(long elapsedNanos) {
+  private synchronized void endBurst(long elapsedNanos, long nowNanos) {
     double decay = StrictMath.exp(-elapsedNanos / 1e9 / AVERAGING_SECONDS);
-    bytesPerSecond = (bytesPerSecond + burstBytes.sumThenReset() / AVERAGING_SECONDS) * decay;
+    long sizeBytes = burstBytes.sumThenReset();
+    bytesPerSecond = (bytesPerSecond + sizeBytes / AVERAGING_SECONDS) * decay;
     burstsPerSecond = (burstsPerSecond + 1 / AVERAGING_SECONDS) * decay;
-    double load =
-        Math.min(
-            bytesPerSecond / config.bytesPerSecond(), burstsPerSecond / config.burstsPerSecond());
-    double fraction = Math.clamp((load - MIN_LOAD) / (1 - MIN_LOAD), 0, 1);
+    double byteLoad = bytesPerSecond / config.bytesPerSecond();
+    double burstLoad = burstsPerSecond / config.burstsPerSecond();
+    double openLoopFraction =
+        computeFraction(
+            Math.min(byteLoad * OPEN_LOOP_BYTE_FACTOR, burstLoad * OPEN_LOOP_BURST_FACTOR));
+    double fraction =
+        detector.recordArrivals(sizeBytes, nowNanos, openLoopFraction >= MIN_OPEN_LOOP_FRACTION)
+            ? openLoopFraction
+            : computeFraction(Math.min(byteLoad, burstLoad));
     long intervalMillis = Math.round(fraction * scale * config.maxIntervalMillis());
     intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+  }
+
+  private static double computeFraction(double load) {
+    return Math.clamp((load - MIN_LOAD) / (1 - MIN_LOAD), 0, 1);
   }
 }

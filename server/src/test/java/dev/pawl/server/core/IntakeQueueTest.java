@@ -60,7 +60,7 @@ class IntakeQueueTest {
 
   @Test
   void intervalIsZeroForFewBytesOrRareArrivals() {
-    addLoad(200, MILLISECOND);
+    addLoad(80, MILLISECOND);
     assertThat(getIntervalNanos()).isZero();
     addLoad(1_000_000, 10 * MILLISECOND);
     assertThat(getIntervalNanos()).isZero();
