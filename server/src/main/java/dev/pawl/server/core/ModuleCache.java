@@ -264,6 +264,9 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
       chargeDefinition(stream.tenantId(), definitionBytes);
     }
     setReferences(streamId, stream != null && isHosted.test(stream) ? stream : null);
+    if (!hasRoom(0) && !loadedSlots.isEmpty()) {
+      evictUntilFits(0);
+    }
   }
 
   /** Like {@link #updateStream}, for the streams that the node has begun or ceased to host. */
@@ -504,7 +507,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     slot.loadedBytes = module.getLoadedBytes();
     updateCharge(slot);
     if (slot.isRequested && !hasRoom(slot.loadedBytes)) {
-      evictUntilFits(slot.loadedBytes + pool.getCapacity() / EVICTION_DIVISOR);
+      evictUntilFits(slot.loadedBytes);
     }
     if (slot.isRequested || hasRoom(slot.loadedBytes)) {
       slot.isRequested = false;
@@ -537,7 +540,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
                     .thenComparingLong(Candidate::lastUse))
             .toList();
     for (Candidate candidate : candidates) {
-      if (!hasRoom(sizeBytes)) {
+      if (!hasRoom(sizeBytes + pool.getCapacity() / EVICTION_DIVISOR)) {
         unload(candidate.slot());
       }
     }

@@ -135,6 +135,16 @@ class ModuleCacheTest {
   }
 
   @Test
+  void definitionsDisplaceLoadedModules() {
+    enableBlobs();
+    for (int streamId = 1; streamId <= 300; streamId++) {
+      addStream(streamId, 1);
+      runBackgroundTasks();
+      assertThat(cache.getResidentBytes()).isLessThanOrEqualTo(POOL_BYTES * 5 / 4);
+    }
+  }
+
+  @Test
   void unreadableBinaryIsReadAgainAfterADelay() {
     enableBlobs();
     addStream(1, 1);
