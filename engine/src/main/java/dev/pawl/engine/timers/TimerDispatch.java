@@ -13,6 +13,7 @@ import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.runtime.TimerTick;
 import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
@@ -59,6 +60,7 @@ final class TimerDispatch {
   private final Scheduler scheduler;
   private final Clock clock;
   private final TimerHold hold;
+  private final TimerTick tick;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
   private final StreamOutages outages;
@@ -76,6 +78,7 @@ final class TimerDispatch {
       Scheduler scheduler,
       Clock clock,
       TimerHold hold,
+      TimerTick tick,
       Callbacks callbacks,
       StorageQuotas quotas,
       StreamOutages outages) {
@@ -89,6 +92,7 @@ final class TimerDispatch {
     this.scheduler = scheduler;
     this.clock = clock;
     this.hold = hold;
+    this.tick = tick;
     this.callbacks = callbacks;
     this.quotas = quotas;
     wakeups = state.getWakeups();
@@ -182,7 +186,7 @@ final class TimerDispatch {
    * Returns the time until the earliest wake-up, without the cost of checking the clock's trust.
    */
   private long getWaitMillis() {
-    return wakeups.getEarliestMillis() - log.estimateTimeMillis();
+    return tick.roundUp(wakeups.getEarliestMillis(), getNowNanos()) - log.estimateTimeMillis();
   }
 
   /** Logs a stall once. A note that is slow to commit causes no further one. */
@@ -281,6 +285,7 @@ final class TimerDispatch {
       if (!openEntryAt(wakeup.timeMillis())) {
         return finish();
       }
+      tick.onWakeup(getNowNanos());
       Slice timers = Instances.viewTimers(instance, new Slice());
       int earliest = Timers.findEarliest(timers);
       if (Timers.getDeadlineMillis(timers, earliest) > state.getTimeMillis()) {

@@ -89,6 +89,7 @@ public final class TimersFeature implements Feature {
             loop.scheduler(),
             loop.clock(),
             hold,
+            loop.timerTick(),
             term.services().get(Callbacks.class),
             quotas,
             outages);
