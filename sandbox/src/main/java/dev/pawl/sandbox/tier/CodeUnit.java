@@ -27,7 +27,9 @@ final class CodeUnit {
   /** A fallback is rare, so it counts for less than one of the first callbacks. */
   private static final int FIRST_CALLBACK_WEIGHT = 16;
 
-  private static final int FALLBACKS_PER_COMPILATION = 2;
+  /** So many cost about as much as a compilation. */
+  static final int FALLBACKS_PER_COMPILATION = 16;
+
   private static final int WORD_COMPILATION_COUNT = 4;
   private static final int FUNCTION_COMPILATION_COUNT = 3;
 

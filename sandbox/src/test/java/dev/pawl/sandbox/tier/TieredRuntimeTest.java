@@ -137,11 +137,12 @@ class TieredRuntimeTest {
     GuestModule module = activate(TENANT_ID);
     runCallbacks(module, 0, 20);
     for (int path = 1; path < 40; path++) {
-      runCallbacks(module, path, 2);
+      runCallbacks(module, path, CodeUnit.FALLBACKS_PER_COMPILATION);
       assertThat(runCallbacks(module, path, 5)).isEqualTo(5);
     }
     assertThat(runtime.getCount(TierEvent.COMPILATIONS)).isEqualTo(5);
-    assertThat(runtime.getCount(TierEvent.FALLBACKS)).isEqualTo(8);
+    assertThat(runtime.getCount(TierEvent.FALLBACKS))
+        .isEqualTo(4 * CodeUnit.FALLBACKS_PER_COMPILATION);
   }
 
   @Test
