@@ -28,7 +28,7 @@ public record Quotas(
   public static final Quotas DEFAULT =
       new Quotas(
           10_000_000,
-          4_000_000_000L,
+          40_000_000_000L,
           20_000_000,
           32L << 30,
           5_000_000,
