@@ -6,8 +6,7 @@ import java.util.function.LongSupplier;
 /**
  * The settings of a {@link TieredRuntime}.
  *
- * @param capacityBytes for machine code, profiles, cached images, and linear memories beyond each
- *     executor's first 2 MiB
+ * @param capacityBytes for machine code, profiles, cached images, and linear memories
  * @param interpretedModuleIds the modules in whose machine code this node has crashed
  * @param compilerQueue runs each task in the background, sharing the time among tenants
  */

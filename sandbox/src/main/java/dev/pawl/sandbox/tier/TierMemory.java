@@ -18,10 +18,10 @@ final class TierMemory {
   /** A tenant may have the capacity divided by this. */
   private static final int TENANT_SHARE_DIVISOR = 4;
 
-  /** Large linear memories may have the capacity divided by this. */
+  /** Linear memories may have the capacity divided by this. */
   private static final int RUNNER_SHARE_DIVISOR = 2;
 
-  /** What an executor may take without a charge. The engine bounds their number. */
+  /** An executor gets this much even if the memory is full. The engine bounds their number. */
   private static final long RUNNER_BASE_BYTES = NativeRunner.getResidentBytes(1);
 
   /** What one executor holds. Its addresses are hazard pointers. */
@@ -63,7 +63,7 @@ final class TierMemory {
   synchronized long getUsedBytes() {
     freeUnpinned();
     return accountBytes
-        + leases.stream().mapToLong(lease -> lease.runnerBytes).sum()
+        + chargedRunnerBytes
         + retiredAllocations.stream().mapToLong(Allocation::getSizeBytes).sum();
   }
 
@@ -79,12 +79,17 @@ final class TierMemory {
     }
   }
 
-  /** {@code sizeBytes} may be negative. The script engines, which are few, always fit. */
+  /**
+   * {@code sizeBytes} may be negative. The script engines, which are few, always fit, and executors
+   * leave half of the capacity.
+   */
   synchronized boolean tryCharge(TenantAccount account, long sizeBytes) {
     if (sizeBytes > 0
         && account.tenantId != TenantAccount.NO_TENANT
         && (account.usedBytes + sizeBytes > capacityBytes / TENANT_SHARE_DIVISOR
-            || accountBytes + chargedRunnerBytes + sizeBytes > capacityBytes)) {
+            || accountBytes + sizeBytes
+                > capacityBytes
+                    - Math.min(chargedRunnerBytes, capacityBytes / RUNNER_SHARE_DIVISOR))) {
       return false;
     }
     account.usedBytes += sizeBytes;
@@ -113,9 +118,9 @@ final class TierMemory {
 
   /** Sets the memory of the lease's runner, unless the increase does not fit. */
   synchronized boolean tryResizeRunner(Lease lease, long sizeBytes) {
-    long addedBytes =
-        Math.max(sizeBytes, RUNNER_BASE_BYTES) - Math.max(lease.runnerBytes, RUNNER_BASE_BYTES);
+    long addedBytes = sizeBytes - lease.runnerBytes;
     if (addedBytes > 0
+        && sizeBytes > RUNNER_BASE_BYTES
         && chargedRunnerBytes + addedBytes
             > Math.min(capacityBytes / RUNNER_SHARE_DIVISOR, capacityBytes - accountBytes)) {
       return false;

@@ -84,7 +84,7 @@ public final class TieredRuntime implements GuestRuntime {
     return services.getCount(event);
   }
 
-  /** Includes each executor's first 2 MiB of linear memory, which the capacity does not. */
+  /** Exceeds the capacity only if that is too small for the executors and the script engines. */
   public long getUsedBytes() {
     return services.memory.getUsedBytes();
   }

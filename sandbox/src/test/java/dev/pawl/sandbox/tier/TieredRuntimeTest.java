@@ -281,7 +281,7 @@ class TieredRuntimeTest {
 
   @Test
   void linearMemoryBeyondTheCapacityIsInterpreted() throws Exception {
-    createRuntime(16 << 20, Set.of());
+    createRuntime(32 << 20, Set.of());
     assertThat(runCallbacks(activate(TENANT_ID, Guests.compile(64, FIELDS, "")), 0, 40))
         .isPositive();
     assertThat(runCallbacks(activate(TENANT_ID, Guests.compile(200, FIELDS, "")), 0, 40)).isZero();

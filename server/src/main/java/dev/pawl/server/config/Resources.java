@@ -40,6 +40,13 @@ public record Resources(
   private static final int MAX_LOOP_COUNT = 64;
   private static final int MAX_DEFAULT_PARTITION_LOOP_COUNT = 16;
   private static final int DEFAULT_HISTORY_HOURS = 24;
+
+  /** What the JVM itself and the buffers may take outside the heap, even on a small node. */
+  private static final long FIXED_OFF_HEAP_BYTES = 384 * MIB;
+
+  /** Below this, they leave the native tier too little. */
+  private static final long MIN_NATIVE_TIER_MEMORY_BYTES = 1536 * MIB;
+
   private static final long SMALL_FOOTPRINT_BYTES = 1024 * MIB;
 
   /** What the default for instances leaves to buffers whose size does not follow the heap's. */
@@ -100,11 +107,9 @@ public record Resources(
         instanceMemoryBytes,
         settings.find("pretouch-heap", Settings::parseBoolean).orElse(false),
         settings.find("pin-threads", Settings::parseBoolean).orElse(true),
-        // The quick JIT tier of a small footprint would take many seconds to compile a script
-        // engine.
         settings
             .find("native-tier", Settings::parseBoolean)
-            .orElse(memoryBytes >= SMALL_FOOTPRINT_BYTES),
+            .orElse(memoryBytes >= MIN_NATIVE_TIER_MEMORY_BYTES),
         findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
@@ -121,9 +126,11 @@ public record Resources(
     return Math.clamp(coreCount / 3, 1, 8);
   }
 
-  /** Returns the capacity of the native tier, which is a quarter of the memory outside the heap. */
+  /** Returns the capacity of the native tier, which is a part of the memory outside the heap. */
   public long getNativeTierBytes() {
-    return (memoryBytes - getHeapBytes(memoryBytes)) / 4;
+    long offHeapBytes = memoryBytes - getHeapBytes(memoryBytes);
+    return Math.max(
+        Math.min(offHeapBytes / 4, (offHeapBytes - FIXED_OFF_HEAP_BYTES) / 2), 32 * MIB);
   }
 
   /** Returns whether replication's windows and cache must be smaller than their defaults. */
