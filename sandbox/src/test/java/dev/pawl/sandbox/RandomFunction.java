@@ -59,6 +59,7 @@ final class RandomFunction {
   private final SplittableRandom random;
   private final List<FunctionType> types;
   private final int functionIndex;
+  private final int maxValidOffset;
   private final FunctionType type;
   private final List<ValueType> locals;
   private final WasmWriter code = new WasmWriter();
@@ -72,7 +73,8 @@ final class RandomFunction {
   /** Bounds the nesting of statements in expressions. */
   private int remainingValueBlockCount = 6;
 
-  RandomFunction(SplittableRandom random, List<FunctionType> types, int functionIndex) {
+  RandomFunction(SplittableRandom random, List<FunctionType> types, int functionIndex, int memoryBytes) {
+    maxValidOffset = memoryBytes - DATA_BYTES - Long.BYTES;
     this.random = random;
     this.types = types;
     this.functionIndex = functionIndex;
@@ -105,8 +107,9 @@ final class RandomFunction {
       writeLongSequence();
     }
     writeStatements(random.nextInt(1, 12), 4);
-    for (int count = random.nextInt(6); count > 0; count--) {
-      int local = random.nextInt(locals.size());
+    boolean observesAll = locals.size() < 30 && isRare(3);
+    for (int count = observesAll ? locals.size() : random.nextInt(6); count > 0; count--) {
+      int local = observesAll ? count - 1 : random.nextInt(locals.size());
       RandomModule.writeAccumulation(locals.get(local), code.writeHex("20").writeNumber(local));
     }
     type.results().forEach(result -> writeExpression(result, 2));
@@ -125,7 +128,7 @@ final class RandomFunction {
       } else {
         code.writeHex("20").writeNumber(pickPointer());
       }
-      code.writeHex("2900").writeNumber(hasConstantAddresses ? 0 : random.nextInt(40_000));
+      code.writeHex("2900").writeNumber(hasConstantAddresses ? 0 : random.nextInt(maxValidOffset));
       RandomModule.writeAccumulation(
           I64, code.writeConstant(I64, random.nextLong()).writeHex("85"));
     }
@@ -232,7 +235,7 @@ final class RandomFunction {
     ValueType valueType = pick(TYPES);
     switch (random.nextInt(17)) {
       case 0, 1, 2, 3 -> {
-        writeExpression(valueType, 3);
+        writeExpression(valueType, random.nextInt(1, 4));
         code.writeHex("21").writeNumber(pickLocal(valueType));
       }
       case 4, 5, 6 -> {
@@ -363,12 +366,17 @@ final class RandomFunction {
   }
 
   private long pickOffset() {
-    return isRare(300)
-        ? random.nextLong(2L << random.nextInt(32))
-        : random.nextInt(isRare(4) ? 700 : 40);
+    if (isRare(300)) {
+      return random.nextLong(2L << random.nextInt(32));
+    }
+    return random.nextInt(isRare(30) ? maxValidOffset : isRare(4) ? 700 : 40);
   }
 
   private void writeExpression(ValueType result, int depth) {
+    if (result == I64 && isRare(8)) { // The compiler keeps such a value in 32 bits.
+      writeOperator(OPERATORS_BY_NAME.get("i64.extend_i32_s"), 0, depth);
+      return;
+    }
     switch (random.nextInt(depth == 0 ? 5 : 16)) {
       case 0 -> code.writeConstant(result, pickConstant(result));
       case 1 -> code.writeHex("23").writeNumber(TYPES.indexOf(result));

@@ -53,10 +53,12 @@ public final class RandomModule {
   private static final int EDGE_VALUES_PER_TYPE = 64;
 
   private final SplittableRandom random;
+  private final int pageCount;
   private final List<FunctionType> types = new ArrayList<>();
 
   public RandomModule(long seed) {
     random = new SplittableRandom(seed);
+    pageCount = random.nextInt(4) == 0 ? random.nextInt(2, 250) : 1;
     IMPORTS.forEach(function -> types.add(function.getType()));
     for (int index = 0; index < FUNCTION_COUNT; index++) {
       types.add(
@@ -97,7 +99,7 @@ public final class RandomModule {
     }
     WasmWriter code = new WasmWriter().writeNumber(FUNCTION_COUNT + 2);
     for (int index = IMPORTS.size(); index < types.size() - 2; index++) {
-      code.writeSized(new RandomFunction(random, types, index).createBody());
+      code.writeSized(new RandomFunction(random, types, index, pageCount << 16).createBody());
     }
     code.writeHex("02000b").writeSized(createTimerBody());
 
@@ -136,9 +138,7 @@ public final class RandomModule {
         .writeNumber(EDGE_VALUES_ADDRESS + 8L * EDGE_VALUES_PER_TYPE * TYPES.indexOf(type));
   }
 
-  /** A large memory makes large offsets valid. */
   private WasmWriter createMemory() {
-    int pageCount = random.nextInt(8) == 0 ? random.nextInt(2, 250) : 1;
     return new WasmWriter().writeHex("0101").writeNumber(pageCount).writeNumber(pageCount + 2);
   }
 
@@ -193,7 +193,7 @@ public final class RandomModule {
       }
     }
     WasmWriter data = new WasmWriter().writeHex("03" + "01").writeName("a passive segment");
-    data.writeHex("00").writeConstant(I32, random.nextInt(DATA_BYTES / 2)).writeHex("0b");
+    data.writeHex("00").writeConstant(I32, random.nextInt(1 << random.nextInt(14))).writeHex("0b");
     data.writeSized(noise).writeHex("00").writeConstant(I32, EDGE_VALUES_ADDRESS).writeHex("0b");
     return data.writeSized(edgeValues);
   }
