@@ -73,7 +73,8 @@ final class RandomFunction {
   /** Bounds the nesting of statements in expressions. */
   private int remainingValueBlockCount = 6;
 
-  RandomFunction(SplittableRandom random, List<FunctionType> types, int functionIndex, int memoryBytes) {
+  RandomFunction(
+      SplittableRandom random, List<FunctionType> types, int functionIndex, int memoryBytes) {
     maxValidOffset = memoryBytes - DATA_BYTES - Long.BYTES;
     this.random = random;
     this.types = types;

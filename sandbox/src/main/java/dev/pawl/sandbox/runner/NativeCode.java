@@ -27,8 +27,10 @@ public final class NativeCode extends Allocation {
     super(Region.CODE, compiled.getSizeBytes());
     layout = compiled.getLayout();
     functions = compiled.listFunctions();
-    hotStart = getAddress() + compiled.getHotStartOffset();
-    hotEnd = getAddress() + compiled.getHotEndOffset();
+    // A stub loads from each cache line of this range, so it must be aligned and within the code.
+    hotStart =
+        getAddress() + Math.clamp(compiled.getHotStartOffset() & -Long.BYTES, 0, getSizeBytes());
+    hotEnd = getAddress() + Math.min(compiled.getHotEndOffset(), getSizeBytes());
   }
 
   /**
