@@ -29,16 +29,17 @@ echo "ec81da5b3249ed648dbc7df4a1654988910e66a118d9b71cb63534216efcfbbe  $archive
 tar -xf "$archive" -C quickjs --strip-components=1
 touch quickjs/setjmp.h # Included but not used, and WASI has none.
 cp -r "$script_directory" engine
-patch --silent --strip=1 --directory=quickjs <"$script_directory/quickjs.patch"
+for name in quickjs hooks; do patch --silent --strip=1 --directory=quickjs <"$script_directory/$name.patch"; done
 for package in ./*.deb; do dpkg-deb --extract "$package" .; done
 resource_directory=$PWD/usr/lib/llvm-19/lib/clang/19
 ln -s "$(clang-19 -print-resource-dir)/include" "$resource_directory"
 
 # EMSCRIPTEN turns off threads, computed gotos and stack checks. The stack is first, so an overflow traps.
+# Most loops are too short to gain from unrolling.
 cd quickjs
 clang-19 --target=wasm32-wasi --sysroot=../usr -resource-dir="$resource_directory" \
-  -O2 -flto -w -mbulk-memory -mnontrapping-fptoint -nostartfiles \
-  -DEMSCRIPTEN -DNDEBUG -D_GNU_SOURCE -DCONFIG_VERSION='"2025-04-26"' -I . -I "$script_directory/../../../../sdk/c" \
+  -O2 -fno-unroll-loops -flto -w -mbulk-memory -mnontrapping-fptoint -nostartfiles \
+  -DEMSCRIPTEN -DNDEBUG -D_GNU_SOURCE -DCONFIG_VERSION='"2025-04-26"' -I . -I ../engine -I "$script_directory/../../../../sdk/c" \
   -Wl,--no-entry -Wl,--strip-all -Wl,--stack-first -Wl,-z,stack-size=524288 \
   -o "$output_file" ../engine/engine.c cutils.c dtoa.c libregexp.c libunicode.c
 chmod -x "$output_file"

@@ -9,15 +9,22 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "allocator.h"
+#include "hooks.h"
 #include "pawl.h"
 
-/* The source, because the JSON codecs use its static functions. */
+/* The source, because the other headers use its static functions. */
 #include "quickjs.c"
 
+#include "dates.h"
+#include "image_layout.h"
 #include "json_checks.h"
 #include "json_decoder.h"
 #include "json_encoder.h"
+#include "number_sort.h"
+#include "records.h"
+#include "regexps.h"
+#include "register_interpreter.h"
+#include "translator.h"
 #include "utf8_decoder.h"
 
 #define HOST_FUNCTION(name) \
@@ -50,10 +57,9 @@ static const char PRELUDE[] = {
 #embed "prelude.js"
     , 0};
 
-static JSContext *context;
 static JSValue entries[ENTRY_COUNT];
 
-/* What every message needs is here, because a call of a function of prelude.js costs about 1,000 fuel. */
+/* What every message needs is here, because that is cheaper than a call of a function of prelude.js. */
 static JSValue bound_on_message;
 static JSValue state_object = JS_UNDEFINED;
 static bool has_tracked_rejection;
@@ -83,7 +89,7 @@ static void track_rejection(JSContext *js, JSValueConst promise, JSValueConst re
 static void await_result(JSValue result) {
   check_result(result);
   JSContext *job_context;
-  for (int status; (status = JS_ExecutePendingJob(JS_GetRuntime(context), &job_context)) != 0;) {
+  for (int status; (status = JS_ExecutePendingJob(runtime, &job_context)) != 0;) {
     if (status < 0) abort_with_error(JS_GetException(context));
   }
   int state = JS_PromiseState(context, result);
@@ -91,13 +97,13 @@ static void await_result(JSValue result) {
   if (state == JS_PROMISE_PENDING) PAWL_ABORT("the script awaits a promise that never settles");
 }
 
-/* Returns a copy, followed by the zero byte that the parsers need. */
-static char *copy_source(int source, size_t *size) {
+/* Returns a copy, followed by the zero byte that the parsers need. It is json_buffer if that is allowed and fits. */
+static char *copy_source(int source, size_t *size, bool allows_buffer) {
   *size = source == SOURCE_INPUT    ? pawl_input_size()
           : source == SOURCE_STATE  ? pawl_state_size()
           : source == SOURCE_CONFIG ? pawl_config_size()
                                     : PAWL_MAX_KEY_SIZE;
-  char *data = js_malloc(context, *size + 1);
+  char *data = allows_buffer && *size <= MAX_ENCODED_SIZE ? json_buffer : js_malloc(context, *size + 8);
   if (data == NULL) PAWL_ABORT("out of memory");
   switch (source) {
     case SOURCE_INPUT: pawl_input_read(data, 0, *size); break;
@@ -112,12 +118,12 @@ static char *copy_source(int source, size_t *size) {
 static JSValue decode_source(JSContext *js, int source, int form) {
   static const char *const NAMES[] = {"payload", "state", "configuration", "key"};
   size_t size;
-  char *data = copy_source(source, &size);
+  char *data = copy_source(source, &size, true);
   JSValue value = form == FORM_TEXT    ? decode_text(js, data, size)
                   : form == FORM_BYTES ? JS_NewArrayBufferCopy(js, (uint8_t *)data, size)
                   : size == 0 && source == SOURCE_STATE ? JS_NewObject(js)
-                                                        : decode_json(js, data, size, NAMES[source]);
-  js_free(js, data);
+                                                        : decode_json(data, size, NAMES[source]);
+  if (data != json_buffer) js_free(js, data);
   return value;
 }
 
@@ -160,13 +166,13 @@ static Bytes get_bytes(JSValueConst value) {
 /* Returns an ArrayBuffer of JSON, or undefined if the value needs JSON.stringify. */
 HOST_FUNCTION(encode_plain_data) {
   size_t size;
-  const char *text = encode_plain_json(js, arguments[0], &size);
+  const char *text = encode_plain_json(arguments[0], &size);
   return text == NULL ? JS_UNDEFINED : JS_NewArrayBufferCopy(js, (const uint8_t *)text, size);
 }
 
 static void save_state(void) {
   Bytes state;
-  state.data = encode_plain_json(context, state_object, &state.size);
+  state.data = encode_plain_json(state_object, &state.size);
   if (state.data == NULL) {
     /* A toJSON may replace state_object. */
     JSValue value = JS_DupValue(context, state_object);
@@ -253,9 +259,16 @@ static const JSCFunctionListEntry HOST_FUNCTIONS[] = {
     JS_CFUNC_DEF("refuseLocale", 3, refuse_locale),
 };
 
+static void *allocate_runtime(JSMallocState *state, size_t size) { return allocate_block(size); }
+
 __attribute__((constructor)) static void start_runtime(void) {
-  context = JS_NewContext(JS_NewRuntime2(&ALLOCATOR, NULL));
-  JS_SetHostPromiseRejectionTracker(JS_GetRuntime(context), track_rejection, NULL);
+  frozen_atom_count = JS_ATOM_END;
+  /* hooks.patch calls allocator.h directly, so this function allocates only the runtime. */
+  runtime = JS_NewRuntime2(&(JSMallocFunctions){allocate_runtime}, NULL);
+  context = JS_NewContext(runtime);
+  create_common_shapes();
+  create_match_shape();
+  JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
   JSValue host = JS_NewObject(context);
   JS_SetPropertyFunctionList(context, host, HOST_FUNCTIONS,
                              sizeof(HOST_FUNCTIONS) / sizeof(HOST_FUNCTIONS[0]));
@@ -264,6 +277,8 @@ __attribute__((constructor)) static void start_runtime(void) {
   for (int index = 0; index < ENTRY_COUNT; index++) {
     entries[index] = JS_GetPropertyUint32(context, functions, index);
   }
+  watch_protocols();
+  finish_engine_image();
 }
 
 static int32_t declared_state_version;
@@ -279,10 +294,11 @@ int32_t oldest_state_version(void) { return declared_oldest_state_version; }
  */
 __attribute__((export_name("load_script"))) int32_t load_script(void) {
   size_t size;
-  char *text = copy_source(SOURCE_INPUT, &size);
+  char *text = copy_source(SOURCE_INPUT, &size, false);
   JSValue module = check_result(
       JS_Eval(context, text, size, "script.js", JS_EVAL_TYPE_MODULE | JS_EVAL_FLAG_COMPILE_ONLY));
   js_free(context, text);
+  discard_free_blocks();
   JSModuleDef *definition = JS_VALUE_GET_PTR(module);
   await_result(JS_EvalFunction(context, module));
   JSValue exports = check_result(JS_GetModuleNamespace(context, definition));
@@ -291,7 +307,7 @@ __attribute__((export_name("load_script"))) int32_t load_script(void) {
   declared_state_version = JS_VALUE_GET_INT(JS_GetPropertyStr(context, binding, "stateVersion"));
   declared_oldest_state_version = JS_VALUE_GET_INT(JS_GetPropertyStr(context, binding, "oldestStateVersion"));
   JSValue flags = JS_GetPropertyStr(context, binding, "flags");
-  forget_free_blocks();
+  finish_script_image();
   return JS_VALUE_GET_INT(flags);
 }
 

@@ -1,237 +1,287 @@
 /*
- * Parses ordinary JSON with a third of the fuel of JS_ParseJSON, which still gets every unusual token,
+ * Parses ordinary JSON with a fraction of the work of JS_ParseJSON, which still gets every unusual token,
  * and the whole text after an error. Include quickjs.c first.
+ *
+ * Each decode_ function parses the text at `cursor`, and returns the next cursor with a value in `result`, or null
+ * after an error. A `model` is a similar value from earlier in the text, which predicts names and sizes.
  */
 #ifndef JSON_DECODER_H
 #define JSON_DECODER_H
 
+#include "arrays.h"
+#include "json_strings.h"
 #include "utf8_decoder.h"
 
-enum { MAX_JSON_DEPTH = 64, MAX_BUFFERED_MEMBER_COUNT = 32, MAX_EXACT_DIGIT_COUNT = 15 };
+enum {
+  MAX_JSON_DEPTH = 64,
+  MAX_BUFFERED_MEMBER_COUNT = 32,
+  MAX_EXACT_DIGIT_COUNT = 15,
+  MAX_PREDICTED_ELEMENT_COUNT = 64
+};
 
-/* Whether a byte stands for itself in a JSON string. */
-static const bool IS_PLAIN_CHARACTER[256] = {[' ' ... 0x7f] = true, ['"'] = false, ['\\'] = false};
+static uint8_t *decode_array(uint8_t *cursor, JSValue *result, JSValueConst model, int depth);
+static uint8_t *decode_object(uint8_t *cursor, JSValue *result, JSValueConst model, int depth);
 
-typedef struct {
-  JSContext *js;
-  uint8_t *cursor;
-} Decoder;
-
-typedef struct {
-  JSValue value;
-  JSAtom name;
-} Member;
-
-static JSValue decode_value(Decoder *decoder, int depth);
-
-static inline uint8_t skip_whitespace(Decoder *decoder) {
-  for (uint8_t next;; decoder->cursor++) {
-    if ((next = *decoder->cursor) > ' ') return next;
-    if (next != ' ' && next != '\n' && next != '\r' && next != '\t') return next;
-  }
+static no_inline uint8_t *skip_whitespace(uint8_t *cursor) {
+  while (*cursor == ' ' || *cursor == '\n' || *cursor == '\r' || *cursor == '\t') cursor++;
+  return cursor;
 }
 
-static inline bool accept_token(Decoder *decoder, uint8_t token) {
-  if (*decoder->cursor != token && skip_whitespace(decoder) != token) return false;
-  decoder->cursor++;
+INLINE bool accept_token(uint8_t **cursor, uint8_t token) {
+  if (**cursor != token && (**cursor > ' ' || *(*cursor = skip_whitespace(*cursor)) != token)) return false;
+  ++*cursor;
   return true;
 }
 
-/* Passes the token from the cursor up to `end` to JS_ParseJSON. */
-static no_inline JSValue decode_unusual_token(Decoder *decoder, uint8_t *end) {
+/* Passes the token up to `end` to JS_ParseJSON. */
+static no_inline uint8_t *decode_unusual_token(uint8_t *cursor, uint8_t *end, JSValue *result) {
   uint8_t next = *end;
   *end = 0;
-  JSValue value = JS_ParseJSON(decoder->js, (char *)decoder->cursor, end - decoder->cursor, "");
+  *result = JS_ParseJSON(context, (char *)cursor, end - cursor, "");
   *end = next;
-  decoder->cursor = end;
-  return value;
+  return JS_IsException(*result) ? NULL : end;
 }
 
-static JSValue decode_string(Decoder *decoder) {
-  uint8_t *start = decoder->cursor + 1;
-  uint8_t *end = start;
-  while (IS_PLAIN_CHARACTER[*end]) end++;
+static no_inline uint8_t *decode_string(uint8_t *cursor, JSValue *result) {
+  uint8_t *start = cursor + 1;
+  uint8_t *end = skip_plain_bytes(start);
   if (*end == '"') {
-    decoder->cursor = end + 1;
-    return js_new_string8_len(decoder->js, (char *)start, end - start);
+    *result = wrap_string(create_narrow_string(start, end - start));
+    return JS_IsException(*result) ? NULL : end + 1;
   }
-  for (; *end != '"'; end++) {
+  for (; *end != '"'; end = skip_plain_bytes(end)) {
     if (*end == '\\') end++;
-    if (*end == 0) return JS_EXCEPTION;
+    if (*end == 0 || read_code_point((const uint8_t **)&end) == INVALID_SEQUENCE) return NULL;
   }
-  return find_invalid_utf8(start, end) == NULL ? decode_unusual_token(decoder, end + 1) : JS_EXCEPTION;
+  return decode_unusual_token(cursor, end + 1, result);
 }
 
-static JSValue decode_number(Decoder *decoder) {
-  static const double POWERS_OF_TEN[] = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14};
-  bool is_negative = *decoder->cursor == '-';
-  uint8_t *start = decoder->cursor + is_negative;
-  uint8_t *end = start;
-  uint64_t digits = 0;
-  while (is_digit(*end)) digits = digits * 10 + (*end++ - '0');
-  int integer_count = end - start;
-  if (integer_count == 0 || (*start == '0' && integer_count > 1)) return JS_EXCEPTION;
+/* `digits` are those of the token up to `end`, modulo 2^64. */
+static no_inline uint8_t *decode_long_number(uint8_t *cursor, uint8_t *end, uint64_t digits, int fraction_count,
+                                             JSValue *result) {
+  uint8_t *first = cursor;
+  while (first < end && *first <= '0') first++; /* The sign, zeros and the point. */
+  if (end - first <= 19 && digits <= INT64_MAX && fraction_count <= MAX_FRACTION_DIGIT_COUNT && (*end | 0x20) != 'e') {
+    double magnitude = round_decimal(digits, fraction_count);
+    *result = JS_NewFloat64(context, *cursor == '-' ? -magnitude : magnitude);
+    if (!isnan(magnitude)) return end;
+  }
+  while (is_digit(*end) || (*end | 0x20) == 'e' || *end == '+' || *end == '-') end++;
+  return decode_unusual_token(cursor, end, result);
+}
+
+INLINE uint8_t *append_digits(uint8_t *cursor, uint64_t *digits) {
+  for (uint32_t digit; (digit = *cursor - '0') <= 9; cursor++) *digits = *digits * 10 + digit;
+  return cursor;
+}
+
+INLINE uint8_t *decode_number(uint8_t *cursor, JSValue *result) {
+  bool is_negative = *cursor == '-';
+  uint8_t *start = cursor + is_negative;
+  uint64_t digits = (uint32_t)(*start - '0');
+  if (digits > 9) return NULL;
+  uint8_t *end = start + 1;
+  /* No digit may follow a leading zero, so the caller refuses one. */
+  if (digits != 0 && is_digit(*end)) {
+    if (has_eight_digits(get_u64(start))) {
+      digits = parse_eight_digits(get_u64(start));
+      end = start + 8;
+    }
+    end = append_digits(end, &digits);
+  }
   int fraction_count = 0;
-  if (*end == '.' && is_digit(end[1])) {
-    for (end++; is_digit(*end);) digits = digits * 10 + (*end++ - '0');
-    fraction_count = end - start - integer_count - 1;
+  if (*end == '.') {
+    uint8_t *fraction = end + 1;
+    end = append_digits(fraction, &digits);
+    if ((fraction_count = end - fraction) == 0) return NULL;
   }
-  if (integer_count + fraction_count > MAX_EXACT_DIGIT_COUNT || (*end | 0x20) == 'e') {
-    while (is_digit(*end) || (*end | 0x20) == 'e' || *end == '+' || *end == '-') end++;
-    return decode_unusual_token(decoder, end);
+  if (end - start > MAX_EXACT_DIGIT_COUNT || (*end | 0x20) == 'e') {
+    return decode_long_number(cursor, end, digits, fraction_count, result);
   }
-  decoder->cursor = end;
-  /* Both operands are exact, so the quotient is correctly rounded. */
-  double magnitude = (int64_t)digits / POWERS_OF_TEN[fraction_count];
-  return JS_NewFloat64(decoder->js, is_negative ? -magnitude : magnitude);
+  if (fraction_count == 0 && !is_negative && digits <= INT32_MAX) {
+    *result = JS_NewInt32(context, digits);
+  } else {
+    /* Both operands are exact, so the quotient is correctly rounded. */
+    double magnitude = (int64_t)digits / POWERS_OF_TEN[fraction_count];
+    double value = is_negative ? -magnitude : magnitude;
+    *result = fraction_count == 0 || end[-1] == '0' ? JS_NewFloat64(context, value) : __JS_NewFloat64(context, value);
+  }
+  return end;
 }
 
-static inline JSValue decode_literal(Decoder *decoder, const char *text, JSValue value) {
-  uint8_t *cursor = decoder->cursor;
-  while (*text != 0) {
-    if (*cursor++ != *text++) return JS_EXCEPTION;
-  }
-  decoder->cursor = cursor;
-  return value;
+INLINE uint8_t *decode_literal(uint8_t *cursor, const char *text, JSValue value, JSValue *result) {
+  *result = value;
+  return starts_with(cursor, (const uint8_t *)text, strlen(text)) ? cursor + strlen(text) : NULL;
 }
 
-static JSValue decode_array(Decoder *decoder, int depth) {
-  JSValue array = JS_NewArray(decoder->js);
-  if (JS_IsException(array) || accept_token(decoder, ']')) return array;
-  bool is_valid;
+INLINE uint8_t *decode_value(uint8_t *cursor, JSValue *result, JSValueConst model, int depth) {
+  if (*cursor <= ' ') cursor = skip_whitespace(cursor);
+  uint8_t first = *cursor;
+  if (first == '"') return decode_string(cursor, result);
+  if (first <= '9') return decode_number(cursor, result);
+  if (first == '{') return decode_object(cursor + 1, result, model, depth + 1);
+  if (first == '[') return decode_array(cursor + 1, result, model, depth + 1);
+  /* The zeros complete a word. */
+  if (first == 'f') return decode_literal(cursor, "false\0\0", JS_FALSE, result);
+  return first == 't' ? decode_literal(cursor, "true\0\0\0", JS_TRUE, result)
+                      : decode_literal(cursor, "null\0\0\0", JS_NULL, result);
+}
+
+static no_inline uint8_t *decode_array(uint8_t *cursor, JSValue *result, JSValueConst model, int depth) {
+  bool has_more = !accept_token(&cursor, ']');
+  uint32_t capacity = has_more ? MIN_ARRAY_CAPACITY : 0;
+  JSValue previous = JS_UNDEFINED;
+  if (has_more && has_class(model, JS_CLASS_ARRAY) && JS_VALUE_GET_OBJ(model)->u.array.count > 0) {
+    capacity = min_uint32(JS_VALUE_GET_OBJ(model)->u.array.count, MAX_PREDICTED_ELEMENT_COUNT);
+    previous = JS_VALUE_GET_OBJ(model)->u.array.u.values[0];
+  }
+  JSObject *array = depth > MAX_JSON_DEPTH ? NULL : allocate_array(capacity);
+  if (array == NULL) return NULL;
+  *result = wrap_object(array);
+  if (!has_more) return cursor;
+  uint32_t count = 0;
   do {
-    JSValue element = decode_value(decoder, depth);
-    is_valid = !JS_IsException(element) &&
-               add_fast_array_element(decoder->js, JS_VALUE_GET_OBJ(array), element, 0) >= 0;
-  } while (is_valid && accept_token(decoder, ','));
-  if (is_valid && accept_token(decoder, ']')) return array;
-  JS_FreeValue(decoder->js, array);
+    if (count == array->u.array.u1.size && expand_fast_array(context, array, max_uint32(count + 1, 16))) cursor = NULL;
+    JSValue *element = &array->u.array.u.values[count];
+    if (cursor == NULL || (cursor = decode_value(cursor, element, previous, depth)) == NULL) break;
+    previous = *element;
+    count++;
+  } while (accept_token(&cursor, ','));
+  set_element_count(array, count);
+  if (cursor != NULL && accept_token(&cursor, ']')) return cursor;
+  release_value(wrap_object(array));
+  return NULL;
+}
+
+INLINE uint8_t *decode_name(uint8_t *cursor, JSAtom *result) {
+  if (!accept_token(&cursor, '"')) return NULL;
+  uint8_t *end = skip_plain_bytes(cursor);
+  if (*end == '"' && !is_digit(*cursor)) {
+    *result = intern_name(cursor, end++ - cursor);
+  } else {
+    can_predict_names = false;
+    JSValue name;
+    if ((end = decode_string(cursor - 1, &name)) == NULL) return NULL;
+    *result = JS_NewAtomStr(context, JS_VALUE_GET_STRING(name));
+  }
+  return *result == JS_ATOM_NULL ? NULL : end;
+}
+
+/* Takes over the distinct `names` and their `values`. */
+static JSValue create_object(const JSAtom *names, const JSValue *values, int count) {
+  JSShape *shape = create_shape(names, count);
+  JSObject *object = shape == NULL ? NULL : allocate_plain_object(shape);
+  js_free_shape_null(runtime, shape);
+  for (int index = 0; index < count; index++) {
+    JS_FreeAtom(context, names[index]);
+    if (object != NULL) object->prop[index].u.value = values[index];
+  }
+  if (object != NULL) return wrap_object(object);
+  release_values(values, values + count);
   return JS_EXCEPTION;
 }
 
-static force_inline bool decode_member(Decoder *decoder, int depth, Member *member) {
-  JSValue name = skip_whitespace(decoder) == '"' ? decode_string(decoder) : JS_EXCEPTION;
-  if (JS_IsException(name)) return false;
-  member->name = JS_NewAtomStr(decoder->js, JS_VALUE_GET_STRING(name));
-  if (member->name != JS_ATOM_NULL && accept_token(decoder, ':')) {
-    member->value = decode_value(decoder, depth);
-    if (!JS_IsException(member->value)) return true;
+/*
+ * Decodes the members after the first `count` of `partial`, which it takes over. It buffers them until the buffer is
+ * full or a name repeats, and defines the rest one by one.
+ */
+static no_inline uint8_t *decode_members(uint8_t *cursor, JSValue *result, JSObject *partial, int count, int depth) {
+  JSAtom names[MAX_BUFFERED_MEMBER_COUNT];
+  JSValue values[MAX_BUFFERED_MEMBER_COUNT];
+  uint64_t name_filter = 0;
+  for (int index = 0; partial != NULL && index < partial->shape->prop_count; index++) {
+    if (index < count) {
+      names[index] = JS_DupAtom(context, partial->shape->prop[index].atom);
+      values[index] = partial->prop[index].u.value;
+      name_filter |= 1ull << (names[index] & 63);
+    }
+    partial->prop[index].u.value = JS_UNDEFINED;
   }
-  JS_FreeAtom(decoder->js, member->name);
+  if (partial != NULL) release_value(wrap_object(partial));
+
+  JSValue object = JS_UNDEFINED;
+  JSValue value = JS_UNDEFINED;
+  bool has_more =
+      cursor != NULL && (count > 0 ? accept_token(&cursor, ',') : *(cursor = skip_whitespace(cursor)) != '}');
+  for (; has_more; has_more = cursor != NULL && accept_token(&cursor, ',')) {
+    JSAtom name;
+    if ((cursor = decode_name(cursor, &name)) == NULL) break;
+    cursor = accept_token(&cursor, ':') ? decode_value(cursor, &value, value, depth) : NULL;
+    if (cursor != NULL && JS_IsUndefined(object)) {
+      uint64_t name_bit = 1ull << (name & 63);
+      if (count < MAX_BUFFERED_MEMBER_COUNT && !((name_filter & name_bit) && contains_name(names, count, name))) {
+        name_filter |= name_bit;
+        names[count] = name;
+        values[count++] = value;
+        continue;
+      }
+      object = create_object(names, values, count);
+    }
+    if (cursor != NULL && JS_DefinePropertyValue(context, object, name, value, JS_PROP_C_W_E) < 0) cursor = NULL;
+    JS_FreeAtom(context, name);
+  }
+  *result = JS_IsUndefined(object) ? create_object(names, values, count) : object;
+  if (cursor != NULL && !JS_IsException(*result) && accept_token(&cursor, '}')) return cursor;
+  release_value(*result);
+  return NULL;
+}
+
+/* Fills an object with the shape of `model` while the text has its names, with no whitespace around them. */
+static no_inline uint8_t *decode_object(uint8_t *cursor, JSValue *result, JSValueConst model, int depth) {
+  if (depth > MAX_JSON_DEPTH) return NULL;
+  JSObject *previous = JS_VALUE_GET_OBJ(model);
+  JSShape *shape = has_class(model, JS_CLASS_OBJECT) && can_predict_names ? previous->shape : NULL;
+  if (shape == NULL || !shape->is_hashed || shape->prop_count == 0 || shape->prop_count > MAX_BUFFERED_MEMBER_COUNT) {
+    return decode_members(cursor, result, NULL, 0, depth);
+  }
+  JSObject *object = allocate_plain_object(shape);
+  if (object == NULL) return NULL;
+  int count = 0;
+  /* The cursor is at the brace or a comma. */
+  for (cursor--;;) {
+    const JSString *name = runtime->atom_array[shape->prop[count].atom];
+    uint32_t size = name->len;
+    if (cursor[1] != '"' || !starts_with(cursor + 2, name->u.str8, size) ||
+        get_u16(cursor + 2 + size) != ('"' | ':' << 8)) {
+      cursor += count == 0;
+      break;
+    }
+    cursor = decode_value(cursor + size + 4, &object->prop[count].u.value, previous->prop[count].u.value, depth);
+    if (cursor == NULL) break;
+    if (++count == shape->prop_count) {
+      *result = wrap_object(object);
+      if (*cursor == '}') return cursor + 1;
+      break;
+    }
+    if (*cursor != ',') break;
+  }
+  return decode_members(cursor, result, object, count, depth);
+}
+
+/* Returns false for an unusual or invalid text. A zero byte and seven readable ones must follow the `size` bytes. */
+static bool try_decode_json(char *text, size_t size, JSValue *result) {
+  can_predict_names = true;
+  uint8_t *end = decode_value((uint8_t *)text, result, JS_UNDEFINED, 0);
+  if (end != NULL && (char *)skip_whitespace(end) == text + size) return true;
+  if (end != NULL) release_value(*result);
+  release_value(JS_GetException(context));
   return false;
 }
 
-static JSShape *find_shape(JSRuntime *runtime, uint32_t hash, JSObject *prototype, const Member *members, int count) {
-  JSShape *shape = runtime->shape_hash[get_shape_hash(hash, runtime->shape_hash_bits)];
-  for (; shape != NULL; shape = shape->shape_hash_next) {
-    bool is_equal = shape->hash == hash && shape->proto == prototype && shape->prop_count == count;
-    for (int index = 0; is_equal && index < count; index++) {
-      is_equal = shape->prop[index].atom == members[index].name && shape->prop[index].flags == JS_PROP_C_W_E;
-    }
-    if (is_equal) break;
-  }
-  return shape;
-}
-
-/* Returns the shape that adding the distinct `members` in turn would reach, without the steps between. */
-static JSShape *create_shape(JSContext *js, const Member *members, int count) {
-  JSObject *prototype = JS_VALUE_GET_OBJ(js->class_proto[JS_CLASS_OBJECT]);
-  uint32_t hash = shape_initial_hash(prototype);
-  for (int index = 0; index < count; index++) hash = shape_hash(shape_hash(hash, members[index].name), JS_PROP_C_W_E);
-  JSShape *shape = find_shape(js->rt, hash, prototype, members, count);
-  if (shape != NULL) return js_dup_shape(shape);
-
-  int hash_size = JS_PROP_INITIAL_HASH_SIZE;
-  while (hash_size < count) hash_size *= 2;
-  shape = js_new_shape2(js, prototype, hash_size, max_int(count, JS_PROP_INITIAL_SIZE));
-  if (shape == NULL) return NULL;
-  js_shape_hash_unlink(js->rt, shape);
-  shape->is_hashed = false;
-  for (int index = 0; index < count; index++) add_shape_property(js, &shape, NULL, members[index].name, JS_PROP_C_W_E);
-  shape->is_hashed = true;
-  shape->hash = hash;
-  js_shape_hash_link(js->rt, shape);
-  return shape;
-}
-
-/* Takes over the names and values of the distinct `members`. */
-static JSValue create_object(JSContext *js, const Member *members, int count) {
-  JSShape *shape = create_shape(js, members, count);
-  JSValue object = shape == NULL ? JS_EXCEPTION : JS_NewObjectFromShape(js, shape, JS_CLASS_OBJECT);
-  for (int index = 0; index < count; index++) {
-    JS_FreeAtom(js, members[index].name);
-    if (JS_IsException(object)) {
-      JS_FreeValue(js, members[index].value);
-    } else {
-      JS_VALUE_GET_OBJ(object)->prop[index].u.value = members[index].value;
-    }
-  }
-  return object;
-}
-
-static bool contains_name(const Member *members, int count, JSAtom name) {
-  while (count > 0 && members[count - 1].name != name) count--;
-  return count > 0;
-}
-
-/* Buffers the members until the buffer is full or a name repeats, and defines the rest one by one. */
-static no_inline JSValue decode_object(Decoder *decoder, int depth) {
-  JSContext *js = decoder->js;
-  if (accept_token(decoder, '}')) return JS_NewObject(js);
-  Member members[MAX_BUFFERED_MEMBER_COUNT];
-  int count = 0;
-  uint64_t name_filter = 0;
-  JSValue object = JS_UNDEFINED;
-  bool is_valid;
-  do {
-    Member member;
-    if (!(is_valid = decode_member(decoder, depth, &member))) break;
-    if (JS_IsUndefined(object)) {
-      uint64_t name_bit = 1ull << (member.name & 63);
-      if (count < MAX_BUFFERED_MEMBER_COUNT && !((name_filter & name_bit) && contains_name(members, count, member.name))) {
-        name_filter |= name_bit;
-        members[count++] = member;
-        continue;
-      }
-      object = create_object(js, members, count);
-    }
-    is_valid = JS_DefinePropertyValue(js, object, member.name, member.value, JS_PROP_C_W_E) >= 0;
-    JS_FreeAtom(js, member.name);
-  } while (is_valid && accept_token(decoder, ','));
-  if (JS_IsUndefined(object)) object = create_object(js, members, count);
-  if (is_valid && accept_token(decoder, '}')) return object;
-  JS_FreeValue(js, object);
-  return JS_EXCEPTION;
-}
-
-static JSValue decode_value(Decoder *decoder, int depth) {
-  uint8_t first = skip_whitespace(decoder);
-  if (first == '"') return decode_string(decoder);
-  if (first <= '9') return decode_number(decoder);
-  if (first == 't') return decode_literal(decoder, "true", JS_TRUE);
-  if (first == 'f') return decode_literal(decoder, "false", JS_FALSE);
-  if (first == 'n') return decode_literal(decoder, "null", JS_NULL);
-  if (depth == MAX_JSON_DEPTH) return JS_EXCEPTION;
-  decoder->cursor++;
-  if (first == '{') return decode_object(decoder, depth + 1);
-  return first == '[' ? decode_array(decoder, depth + 1) : JS_EXCEPTION;
-}
-
-/* Returns what JS_ParseJSON would for valid UTF-8, after any byte order mark. A zero byte must follow the `size` bytes of `text`. */
-static JSValue decode_json(JSContext *js, char *text, size_t size, const char *file_name) {
+/* Returns what JS_ParseJSON would for valid UTF-8, after any byte order mark. */
+static JSValue decode_json(char *text, size_t size, const char *file_name) {
   if (size >= 3 && memcmp(text, "\xef\xbb\xbf", 3) == 0) {
     text += 3;
     size -= 3;
   }
-  Decoder decoder = {js, (uint8_t *)text};
-  JSValue value = decode_value(&decoder, 0);
-  if (!JS_IsException(value) && skip_whitespace(&decoder) == 0 && (char *)decoder.cursor == text + size) return value;
-  JS_FreeValue(js, value);
-  JS_FreeValue(js, JS_GetException(js));
+  JSValue value;
+  if (try_decode_json(text, size, &value)) return value;
   /* JS_ParseJSON takes encoded surrogates. */
   const char *invalid = (char *)find_invalid_utf8((uint8_t *)text, (uint8_t *)text + size);
-  if (invalid != NULL) return JS_ThrowSyntaxError(js, "the %s has invalid UTF-8 at byte %d", file_name, (int)(invalid - text));
-  return JS_ParseJSON(js, text, size, file_name);
+  if (invalid != NULL) {
+    return JS_ThrowSyntaxError(context, "the %s has invalid UTF-8 at byte %d", file_name, (int)(invalid - text));
+  }
+  return JS_ParseJSON(context, text, size, file_name);
 }
 
 #endif

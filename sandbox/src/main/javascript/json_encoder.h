@@ -1,7 +1,9 @@
 /*
- * Encodes plain data with a fraction of the fuel of JSON.stringify, to the same text. It runs no code of
+ * Encodes plain data with a fraction of the work of JSON.stringify, to the same text. It runs no code of
  * the script, so it can give up on anything else, such as a getter, a toJSON, or what json_checks.h
  * refuses. Include quickjs.c first.
+ *
+ * Each encode_ function writes at `cursor`, and returns the next cursor, or null if it gives up.
  */
 #ifndef JSON_ENCODER_H
 #define JSON_ENCODER_H
@@ -9,100 +11,99 @@
 #include "json_decoder.h"
 
 /* The slack holds one number, and the punctuation of every open array and object. */
-enum { MAX_ENCODED_SIZE = 64 << 10, ENCODER_SLACK_SIZE = 256 };
+enum { MAX_ENCODED_SIZE = 64 << 10, ENCODER_SLACK_SIZE = 256, CHECKED_SHAPE_COUNT = 4 };
 
-static char encoded_text[MAX_ENCODED_SIZE + ENCODER_SLACK_SIZE];
+/* Holds one text at a time, to encode or to decode, so that a callback touches less memory. */
+static char json_buffer[MAX_ENCODED_SIZE + ENCODER_SLACK_SIZE];
 
-/* These functions write at `cursor`, and return the next cursor, or null if they give up. */
-static char *encode_value(JSContext *js, char *cursor, JSValueConst value, int depth);
+/* What this encoding has found to be plain. The members of such an object are enumerable values with plain names. */
+static JSShape *checked_array_shape;
+static JSShape *checked_object_shapes[CHECKED_SHAPE_COUNT];
 
-static inline bool has_capacity(const char *cursor, size_t size) {
-  return cursor - encoded_text + size <= MAX_ENCODED_SIZE;
-}
+static char *encode_container(char *cursor, JSObject *object, int depth);
 
-static inline char *append_text(char *cursor, const char *text, size_t size) {
+INLINE bool has_capacity(const char *cursor, size_t size) { return cursor + size <= json_buffer + MAX_ENCODED_SIZE; }
+
+INLINE char *append_text(char *cursor, const char *text, size_t size) {
   return (char *)memcpy(cursor, text, size) + size;
 }
 
-static no_inline char *encode_unusual_string(JSContext *js, char *cursor, JSValueConst value) {
-  JSValue quoted = JS_ToQuotedString(js, value);
+static no_inline char *encode_unusual_string(char *cursor, JSValueConst value) {
+  JSValue quoted = JS_ToQuotedString(context, value);
   size_t size;
-  const char *text = JS_IsException(quoted) ? NULL : JS_ToCStringLen(js, &size, quoted);
+  const char *text = JS_IsException(quoted) ? NULL : JS_ToCStringLen(context, &size, quoted);
   cursor = text != NULL && has_capacity(cursor, size) ? append_text(cursor, text, size) : NULL;
-  JS_FreeCString(js, text);
-  JS_FreeValue(js, quoted);
+  JS_FreeCString(context, text);
+  release_value(quoted);
   return cursor;
 }
 
-static char *encode_string(JSContext *js, char *cursor, JSString *string) {
-  if (!has_capacity(cursor, string->len)) return NULL;
-  if (!string->is_wide_char) {
-    size_t size = 0;
-    while (size < string->len && IS_PLAIN_CHARACTER[string->u.str8[size]]) size++;
-    if (size == string->len) {
-      *cursor = '"';
-      cursor = append_text(cursor + 1, (char *)string->u.str8, size);
-      *cursor = '"';
-      return cursor + 1;
+static no_inline char *encode_string(char *cursor, JSString *string) {
+  uint32_t size = string->len;
+  if (!has_capacity(cursor, size)) return NULL;
+  *cursor = '"';
+  for (uint32_t index = 0; !string->is_wide_char; index += 8) {
+    uint64_t word = get_u64(string->u.str8 + index);
+    put_u64((uint8_t *)cursor + 1 + index, word);
+    int count = count_plain_bytes(word);
+    if (index + count >= size) {
+      cursor[size + 1] = '"';
+      return cursor + size + 2;
     }
+    if (count < 8) break;
   }
-  return encode_unusual_string(js, cursor, JS_MKPTR(JS_TAG_STRING, string));
+  return encode_unusual_string(cursor, JS_MKPTR(JS_TAG_STRING, string));
 }
 
-static no_inline char *encode_double(char *cursor, double value) {
-  if (!isfinite(value)) return NULL;
-  /* No two decimals of up to 15 digits give the same double, so one that gives `value` is the shortest. */
-  double magnitude = fabs(value);
-  if (magnitude < 1e15 && magnitude == (int64_t)magnitude) return cursor + i64toa(cursor, (int64_t)value);
-  int64_t millionths = magnitude < 1e9 ? (int64_t)(magnitude * 1e6 + 0.5) : 0;
-  if (millionths / 1e6 != magnitude) {
-    JSDTOATempMem memory;
-    return cursor + js_dtoa(cursor, value, 10, 0, JS_DTOA_FORMAT_FREE, &memory);
+INLINE char *encode_value(char *cursor, JSValueConst value, int depth) {
+  if (!has_capacity(cursor, 0)) return NULL;
+  int tag = JS_VALUE_GET_TAG(value);
+  if (JS_TAG_IS_FLOAT64(tag)) {
+    return isfinite(JS_VALUE_GET_FLOAT64(value)) ? write_number(cursor, JS_VALUE_GET_FLOAT64(value)) : NULL;
   }
-  if (value < 0) *cursor++ = '-';
-  cursor += u32toa(cursor, millionths / 1000000);
-  /* The point replaces a leading 1, which keeps the fraction's leading zeros. */
-  char *end = cursor + u32toa(cursor, 1000000 + millionths % 1000000);
-  *cursor = '.';
-  while (end[-1] == '0') end--;
-  return end;
+  if (tag == JS_TAG_INT) return write_signed_integer(cursor, JS_VALUE_GET_INT(value));
+  if (tag == JS_TAG_OBJECT) return encode_container(cursor, JS_VALUE_GET_OBJ(value), depth + 1);
+  if (tag == JS_TAG_STRING) return encode_string(cursor, JS_VALUE_GET_STRING(value));
+  if (tag == JS_TAG_BOOL) {
+    return JS_VALUE_GET_BOOL(value) ? append_text(cursor, "true", 4) : append_text(cursor, "false", 5);
+  }
+  if (tag == JS_TAG_NULL) return append_text(cursor, "null", 4);
+  return tag == JS_TAG_STRING_ROPE ? encode_unusual_string(cursor, value) : NULL;
 }
 
-static no_inline char *encode_array(JSContext *js, char *cursor, JSObject *array, int depth) {
-  if (array->shape->prop_count > 1) return NULL;
-  JSValue length = array->prop[0].u.value;
-  if (!array->fast_array || JS_VALUE_GET_TAG(length) != JS_TAG_INT || JS_VALUE_GET_INT(length) != array->u.array.count) {
-    return NULL;
-  }
+/* Each member is followed by a comma, and this replaces the last. */
+INLINE char *close_container(char *cursor, char bracket) {
+  cursor -= cursor[-1] == ',';
+  *cursor = bracket;
+  return cursor + 1;
+}
+
+INLINE char *encode_elements(char *cursor, JSObject *array, int depth) {
   *cursor++ = '[';
-  for (uint32_t index = 0; index < array->u.array.count; index++) {
-    if (index > 0) *cursor++ = ',';
-    if ((cursor = encode_value(js, cursor, array->u.array.u.values[index], depth)) == NULL) return NULL;
+  const JSValue *element = array->u.array.u.values;
+  for (const JSValue *end = element + array->u.array.count; element < end; element++) {
+    if ((cursor = encode_value(cursor, *element, depth)) == NULL) return NULL;
+    *cursor++ = ',';
   }
-  *cursor = ']';
-  return cursor + 1;
+  return close_container(cursor, ']');
 }
 
-static no_inline char *encode_object(JSContext *js, char *cursor, JSObject *object, int depth) {
+INLINE char *encode_checked_members(char *cursor, JSObject *object, int depth) {
   *cursor++ = '{';
-  const char *first_member = cursor;
-  for (int index = 0; index < object->shape->prop_count; index++) {
-    const JSShapeProperty *property = &object->shape->prop[index];
-    if (property->atom == JS_ATOM_NULL || !(property->flags & JS_PROP_ENUMERABLE)) continue;
-    /* Names that are array indexes come first, in numeric order. */
-    uint32_t array_index;
-    if ((property->flags & JS_PROP_TMASK) || JS_AtomIsArrayIndex(js, &array_index, property->atom)) return NULL;
-    JSString *name = js->rt->atom_array[property->atom];
-    JSValue value = object->prop[index].u.value;
-    if (JS_IsUndefined(value)) continue;
-    if (name->atom_type != JS_ATOM_TYPE_STRING) return NULL;
-    if (cursor != first_member) *cursor++ = ',';
-    if ((cursor = encode_string(js, cursor, name)) == NULL) return NULL;
-    *cursor++ = ':';
-    if ((cursor = encode_value(js, cursor, value, depth)) == NULL) return NULL;
+  const JSShapeProperty *property = object->shape->prop;
+  const JSProperty *member = object->prop;
+  for (const JSProperty *end = member + object->shape->prop_count; member < end; member++, property++) {
+    if (JS_IsUndefined(member->u.value)) continue;
+    const JSString *name = runtime->atom_array[property->atom];
+    uint32_t size = name->len;
+    if (!has_capacity(cursor, size)) return NULL;
+    *cursor = '"';
+    copy_words(cursor + 1, name->u.str8, size);
+    put_u16((uint8_t *)cursor + 1 + size, '"' | ':' << 8);
+    if ((cursor = encode_value(cursor + size + 3, member->u.value, depth)) == NULL) return NULL;
+    *cursor++ = ',';
   }
-  *cursor = '}';
-  return cursor + 1;
+  return close_container(cursor, '}');
 }
 
 /* Returns whether `object` and its prototypes are ordinary objects or arrays with no toJSON. */
@@ -114,30 +115,62 @@ static bool is_plain_object(JSObject *object) {
   return true;
 }
 
-static char *encode_value(JSContext *js, char *cursor, JSValueConst value, int depth) {
-  if (!has_capacity(cursor, 0)) return NULL;
-  switch (JS_VALUE_GET_NORM_TAG(value)) {
-    case JS_TAG_INT: return cursor + i32toa(cursor, JS_VALUE_GET_INT(value));
-    case JS_TAG_FLOAT64: return encode_double(cursor, JS_VALUE_GET_FLOAT64(value));
-    case JS_TAG_NULL: return append_text(cursor, "null", 4);
-    case JS_TAG_BOOL: return JS_VALUE_GET_BOOL(value) ? append_text(cursor, "true", 4) : append_text(cursor, "false", 5);
-    case JS_TAG_STRING: return encode_string(js, cursor, JS_VALUE_GET_STRING(value));
-    case JS_TAG_STRING_ROPE: return encode_unusual_string(js, cursor, value);
-    case JS_TAG_OBJECT: {
-      JSObject *object = JS_VALUE_GET_OBJ(value);
-      if (depth == MAX_JSON_DEPTH || !is_plain_object(object)) return NULL;
-      return (object->class_id == JS_CLASS_ARRAY ? encode_array : encode_object)(js, cursor, object, depth + 1);
-    }
-    default: return NULL;
+static no_inline char *encode_unchecked_members(char *cursor, JSObject *object, int depth) {
+  if (!is_plain_object(object)) return NULL;
+  *cursor++ = '{';
+  int plain_count = 0;
+  for (int index = 0; index < object->shape->prop_count; index++) {
+    const JSShapeProperty *property = &object->shape->prop[index];
+    if (property->atom == JS_ATOM_NULL || !(property->flags & JS_PROP_ENUMERABLE)) continue;
+    /* Names that are array indexes come first, in numeric order. Only those of ten digits are not tagged. */
+    if ((property->flags & JS_PROP_TMASK) || __JS_AtomIsTaggedInt(property->atom)) return NULL;
+    JSString *name = runtime->atom_array[property->atom];
+    uint32_t array_index;
+    if (name->len == 10 && JS_AtomIsArrayIndex(context, &array_index, property->atom)) return NULL;
+    JSValue value = object->prop[index].u.value;
+    if (JS_IsUndefined(value)) continue;
+    char *name_end = name->atom_type == JS_ATOM_TYPE_STRING ? encode_string(cursor, name) : NULL;
+    if (name_end == NULL) return NULL;
+    plain_count += !name->is_wide_char && name_end - cursor == name->len + 2;
+    *name_end = ':';
+    if ((cursor = encode_value(name_end + 1, value, depth)) == NULL) return NULL;
+    *cursor++ = ',';
   }
+  if (plain_count == object->shape->prop_count) {
+    checked_object_shapes[depth % (unsigned)CHECKED_SHAPE_COUNT] = object->shape;
+  }
+  return close_container(cursor, '}');
 }
 
-/* Returns the JSON of `value`, which the next call overwrites, or null if it is not plain data or is too large. */
-static const char *encode_plain_json(JSContext *js, JSValueConst value, size_t *size) {
-  char *end = encode_value(js, encoded_text, value, 0);
+static no_inline char *encode_container(char *cursor, JSObject *object, int depth) {
+  if (depth > MAX_JSON_DEPTH) return NULL;
+  if (object->class_id == JS_CLASS_OBJECT) {
+    bool is_checked = object->shape == checked_object_shapes[depth % (unsigned)CHECKED_SHAPE_COUNT];
+    return is_checked ? encode_checked_members(cursor, object, depth) : encode_unchecked_members(cursor, object, depth);
+  }
+  if (object->class_id != JS_CLASS_ARRAY || !object->fast_array || !has_no_holes(object)) return NULL;
+  if (object->shape != checked_array_shape) {
+    if (object->shape->prop_count > 1 || !is_plain_object(object)) return NULL;
+    checked_array_shape = object->shape;
+  }
+  return encode_elements(cursor, object, depth);
+}
+
+/* Returns the JSON of `value` in json_buffer, or null if it is not plain data or is too large. */
+static const char *encode_plain_json(JSValueConst value, size_t *size) {
+  checked_array_shape = NULL;
+  memset(checked_object_shapes, 0, sizeof(checked_object_shapes));
+  char *end = encode_value(json_buffer, value, 0);
   if (end == NULL) return NULL;
-  *size = end - encoded_text;
-  return encoded_text;
+  *size = end - json_buffer;
+  return json_buffer;
+}
+
+static bool try_stringify(JSValueConst value, JSValue *result) {
+  size_t size;
+  const char *text = encode_plain_json(value, &size);
+  if (text != NULL) *result = JS_NewStringLen(context, text, size);
+  return text != NULL;
 }
 
 #endif

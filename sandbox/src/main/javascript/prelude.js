@@ -97,7 +97,11 @@
   }
 
   // QuickJS creates a built-in function on first use, which each callback would repeat.
-  for (const object of [Array, Array.prototype, Date, JSON, Math, Number, Object, String.prototype]) {
+  const types = [Array, Date, Function, Map, Number, Object, RegExp, Set, String];
+  const iterators = [[], "", new Map(), new Set()].map((iterable) => iterable[Symbol.iterator]());
+  iterators.push("".matchAll(/a/g), Object.getPrototypeOf((function* () {})()), Object.getPrototypeOf(iterators[0]));
+  const prototypes = [...types.map((type) => type.prototype), ...iterators.map(Object.getPrototypeOf)];
+  for (const object of [JSON, Math, ...types, ...prototypes]) {
     Object.getOwnPropertyDescriptors(object);
   }
 

@@ -1,4 +1,4 @@
-// Compares the engine's own JSON codecs with JSON.stringify and JSON.parse.
+// Compares the engine's own JSON codecs with QuickJS's, which JSON.stringify and JSON.parse use if they get a second argument.
 
 const NAMES = ["a", "b", "", "0", "7", "07", "4294967294", "4294967295", "__proto__", "toJSON", "length", "é"];
 const CHARACTERS = [...'ab /"\\\n\0\x7fé€😀', "\ud800"];
@@ -6,6 +6,15 @@ const TOKENS = [...'{}[],:"\\ \t\f\0.-+eE01', "true", "nul", '"a":1,', '"\\u0061
 const NUMBERS = [-0, NaN, -Infinity, 1e-6, 9e-7, 1e15, 1e21, 2 ** 31, -(2 ** 31), 999999999.9999999, 0.1 + 0.2];
 
 const drawString = () => drawList(5, () => drawElement(CHARACTERS)).join("");
+
+// Each has the names of the one before it, or nearly.
+function drawRecords() {
+  const names = drawList(5, () => drawElement(["t", "time", "timestamp", "timestamps", "", "a\\b", "a\\b", 'a":1,"b', "é", "7"]));
+  const drawMember = (name) => [name, drawElement([1, 1, 0.5, "s", undefined, [], [1, [2]], {}, { t: 1 }, { t: 1, a: 2 }])];
+  const unescapedNames = names.map((name) => name.replace("\\b", "\b"));
+  const drawNames = () => drawElement([names, names, names, unescapedNames, unescapedNames, names.slice(1), names.slice(0, -1), [...names, "b"], ["a", "b"]]);
+  return drawList(6, () => Object.fromEntries(drawNames().map(drawMember)));
+}
 
 function drawValue(depth) {
   const drawChild = () => drawValue(depth + 1);
@@ -18,6 +27,7 @@ function drawValue(depth) {
   ];
   const containers = [
     () => drawList(6, drawChild),
+    drawRecords,
     () => Object.fromEntries(drawList(4, () => [drawElement(NAMES), drawChild()])),
     () => Object.fromEntries(drawList(50, () => [`k${drawDigits(3)}`, drawInteger(9)])),
     () => drawList(4, () => ({ x: drawChild(), y: undefined, [Symbol()]: 1, [drawString()]: 2 })),
@@ -41,7 +51,8 @@ export function onTimer(seed, context) {
     context.emit(Uint8Array.from(unescape(encodeURI(text.toWellFormed())), (byte) => byte.charCodeAt(0)));
   randomState = Math.imul(seed, 0x9e3779b9);
   const value = drawValue(0);
-  const text = JSON.stringify(value);
+  const text = JSON.stringify(value, null);
+  if (JSON.stringify(value) !== text) throw new Error(`JSON.stringify differs from ${text}`);
   context.emit(value);
   emitText(text);
   if (text.length > 500) return;
@@ -51,6 +62,7 @@ export function onTimer(seed, context) {
     emitText(text.slice(0, index) + drawElement(TOKENS) + text.slice(index + drawInteger(2)));
   }
   emitText(text.replaceAll("{", '{"a":[],"b":0,'));
+  emitText(text.replaceAll('"b"', '"t"'));
   emitText(text.slice(0, drawInteger(text.length)));
 }
 
@@ -73,6 +85,7 @@ function describeResult(parse) {
 
 export function onMessage(message) {
   const actual = describeResult(message.json);
-  const expected = describeResult(() => JSON.parse(message.text()));
+  const expected = describeResult(() => JSON.parse(message.text(), null));
+  if (describeResult(() => JSON.parse(message.text())) !== expected) throw new Error(`JSON.parse differs on ${message.text()}`);
   if (actual !== expected) throw new Error(`${message.text()} gives ${actual}, expected ${expected}`);
 }
