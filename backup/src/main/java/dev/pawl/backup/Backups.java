@@ -281,8 +281,7 @@ public final class Backups {
     Runnable stopRenewals = catalog.startRenewals();
     try {
       ItemTranslator translator = catalog.createObjects(scan, origins, tokens);
-      cluster.callPartitions(
-          catalog.listPartitions(), new SkipCounters(manifest.unusedEpoch(), minTimeMillis));
+      cluster.callPartitions(new SkipCounters(manifest.unusedEpoch(), minTimeMillis));
       context.progress().startPhase("restoring", manifest.sizeBytes());
       context
           .workers()

@@ -246,7 +246,7 @@ final class CatalogRestore {
   }
 
   /** Returns the partitions of the restored streams, or one for the totals if there is none. */
-  List<Integer> listPartitions() {
+  private List<Integer> listPartitions() {
     BitSet partitions = new BitSet();
     slicesByStreamId.values().forEach(slices -> partitions.or(slices.toPartitionSet()));
     return partitions.isEmpty() ? List.of(1) : partitions.stream().boxed().toList();
@@ -294,7 +294,11 @@ final class CatalogRestore {
     List<StreamOrigin> origins = planOrigins(streamIds);
     RestoreIds reserved =
         cluster.callCatalog(
-            new BeginRestore(tenants.stream().map(this::applyClusterDefaults).toList(), origins));
+            new BeginRestore(
+                tenants.stream().map(this::applyClusterDefaults).toList(),
+                origins,
+                /* sendsRenewals= */ true,
+                manifest.unusedEpoch()));
     firstTenantId = reserved.firstTenantId();
     tenants.forEach(
         tenant -> ids.tenantIds().put(tenant.id(), firstTenantId + ids.tenantIds().size()));

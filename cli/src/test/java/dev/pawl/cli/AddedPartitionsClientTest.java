@@ -13,6 +13,8 @@ import dev.pawl.client.SourceGroup;
 import dev.pawl.protocol.CatalogRequest.AddPartitions;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Routing;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ class AddedPartitionsClientTest extends ClientCommandsTestBase {
         PawlClient follower = cluster.connect();
         PawlClient resumer = cluster.connect();
         PawlClient counter = cluster.connect();
+        PawlClient lateReader = cluster.connect();
         Producer producer = sender.createProducer()) {
       sender.getAdmin().createSubscription(PartitionRequest.ALL_STREAMS, "all", false);
       ConsumerOptions options =
@@ -79,6 +82,9 @@ class AddedPartitionsClientTest extends ClientCommandsTestBase {
                     .pendingCount())
             .isZero();
       }
+      try (OutputConsumer late = lateReader.createConsumer(options)) {
+        assertThat(late.getCursor().hasPassed(9, 1)).isTrue();
+      }
     }
     String target = "--target=" + directory.resolve("backups");
     sendCsv(0, 50).assertSuccess();
@@ -108,5 +114,36 @@ class AddedPartitionsClientTest extends ClientCommandsTestBase {
     }
     assertThat(ids).hasSize(KEY_COUNT).doesNotHaveDuplicates();
     return ids;
+  }
+
+  @Test
+  void noPartitionOfARestoringClusterIssuesARestoredId() throws IOException {
+    String target = "--target=" + directory.resolve("backups");
+    String file = directory.resolve("appender.wat").toString();
+    run("tenant", "create", "narrow").assertSuccess();
+    run("module", "deploy", "narrow/s/m", file, "--slices=1").assertSuccess();
+    run("backup", "create", target).assertSuccess();
+
+    try (LocalCluster other =
+            LocalCluster.startTemporary(
+                LocalClusterSpec.ofNodes(1).withSmallFootprint().withPartitionCount(2));
+        PawlClient client = other.connect();
+        Producer producer = client.createProducer()) {
+      String dataDirectory = "--data-dir=" + other.getDirectory();
+      CommandResult.execute("backup", "restore", target, "--tenant=narrow", dataDirectory)
+          .assertSuccess();
+      client.call(Routing.CATALOG_GROUP, new AddPartitions(4)).join();
+      CommandResult.execute("module", "deploy", "narrow/new/m", file, dataDirectory)
+          .assertSuccess();
+      int streamId = client.findStream("narrow", "new").id();
+      sendKeys(producer, streamId);
+
+      try (OutputConsumer consumer = client.createConsumer(ConsumerOptions.of(streamId))) {
+        // Those of a cluster that has had no restore start at 1.
+        assertThat(readOutputs(consumer))
+            .allMatch(id -> Long.parseLong(id.split("-", 2)[1]) > Integer.MAX_VALUE);
+      }
+    }
+    run("tenant", "remove", "narrow").assertSuccess();
   }
 }

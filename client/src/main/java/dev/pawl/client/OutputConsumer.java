@@ -205,6 +205,10 @@ public final class OutputConsumer implements AutoCloseable {
         Math.max(options.shard().count(), Arrays.stream(cursorPartitions).max().orElse(0));
     if (neededCount > client.getRouting().getPartitionCount()) {
       client.refreshRouting();
+    } else if (cursor == null && readsAllStreams()) {
+      // Its first cursor would be before the committed outputs of a partition that it does not
+      // know.
+      client.tryRefreshRouting();
     }
     int partitionCount = client.getRouting().getPartitionCount();
     options.shard().requireCountWithin(partitionCount);

@@ -459,6 +459,11 @@ public final class PawlClient implements AutoCloseable {
     }
   }
 
+  /** Like {@link #refreshRouting}, but keeps the present table if no node answers soon. */
+  void tryRefreshRouting() {
+    await(fetchRouting().handle((table, error) -> error == null));
+  }
+
   private CompletableFuture<?> fetchRouting() {
     return callAnyNode(new GetRouting(), extendTimeout(REFRESH_TIMEOUT))
         .thenAccept(router::updateRouting);

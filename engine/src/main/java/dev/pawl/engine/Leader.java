@@ -96,7 +96,12 @@ final class Leader {
     features.forEach(feature -> feature.startTerm(term));
     requests.requireAllHandlers();
     long skippedCount = state.getPosition() == 0 ? 0 : SKIPPED_COUNT_PER_TERM;
-    log.append(RecordType.START_TERM, 0, 0, skippedCount, replica.getHistoryEpoch());
+    long firstEpoch =
+        state.getPosition() == 0 && loop.directory().getRevision() >= 0
+            ? loop.directory().getDefinitions().getFirstCounterEpoch()
+            : 0;
+    log.append(
+        RecordType.START_TERM, 0, 0, skippedCount, Math.max(firstEpoch, replica.getHistoryEpoch()));
   }
 
   /** Handles a frame of a client or of another leader. If it throws, the frame had no effect. */

@@ -542,13 +542,18 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    *
    * @param sendsRenewals whether the command repeats an empty {@link RestoreObjects} while it runs;
    *     false from earlier releases
+   * @param unusedEpoch a history epoch above the backup's output ids, from which partitions that
+   *     are added later start
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
   record BeginRestore(
-      List<CatalogBackup.SavedTenant> tenants, List<StreamOrigin> origins, boolean sendsRenewals)
+      List<CatalogBackup.SavedTenant> tenants,
+      List<StreamOrigin> origins,
+      boolean sendsRenewals,
+      long unusedEpoch)
       implements CatalogRequest<RestoreIds> {
     public BeginRestore(List<CatalogBackup.SavedTenant> tenants, List<StreamOrigin> origins) {
-      this(tenants, origins, true);
+      this(tenants, origins, true, 0);
     }
   }
 

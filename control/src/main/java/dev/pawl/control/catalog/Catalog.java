@@ -40,11 +40,13 @@ import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.replication.quorum.CatalogVote;
+import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -82,7 +84,7 @@ public final class Catalog implements Definitions {
   private ConnectorBindings connectorBindings = ConnectorBindings.EMPTY;
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
-  private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false);
+  private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false, 0);
   private TreePMap<Integer, CertificatesRow> certificates = TreePMap.empty();
   private LossesRow losses = NO_LOSSES;
   private List<Incarnation> incarnations = List.of();
@@ -484,6 +486,14 @@ public final class Catalog implements Definitions {
   @Override
   public long getRestoreEpoch() {
     return restores.epoch();
+  }
+
+  /** The time of the last restore covers the ids that its original has issued since the backup. */
+  @Override
+  public long getFirstCounterEpoch() {
+    return Math.max(
+        restores.unusedEpoch(),
+        HistoryEpochs.getEpochOfTime(TimeUnit.SECONDS.toMillis(restores.epoch())));
   }
 
   @Override

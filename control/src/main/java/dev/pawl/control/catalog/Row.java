@@ -193,6 +193,7 @@ public sealed interface Row
    * @param epoch see {@link Definitions#getRestoreEpoch}
    * @param firstTenantId 0 if no restore is unfinished
    * @param sendsRenewals whether the command of the unfinished restore does
+   * @param unusedEpoch the highest that a restore has begun with
    */
   record RestoresRow(
       List<StreamOrigin> origins,
@@ -201,7 +202,8 @@ public sealed interface Row
       int firstTenantId,
       int lastTenantId,
       boolean isPartlyDiscarded,
-      boolean sendsRenewals)
+      boolean sendsRenewals,
+      long unusedEpoch)
       implements Row {
     public boolean isRestoringTenant(int tenantId) {
       return firstTenantId != 0 && tenantId >= firstTenantId && tenantId <= lastTenantId;

@@ -37,6 +37,7 @@ import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.StreamBinding;
 import dev.pawl.protocol.values.ConnectorBinding.UsedName;
 import dev.pawl.protocol.values.SliceMap;
+import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -83,6 +84,10 @@ final class BackupCommands {
   /** Removes what an unfinished restore has left, creates the tenants, and reserves stream ids. */
   RestoreIds beginRestore(BeginRestore request) {
     requireFeature(ClusterFeature.RESTORE);
+    if (request.unusedEpoch() > HistoryEpochs.MAX_EPOCH) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "epoch " + request.unusedEpoch() + " is too high");
+    }
     UnfinishedRestore.discardAll(transaction);
     int firstTenantId = catalog.getCounters().lastObjectId() + 1;
     int lastTenantId = firstTenantId - 1;
@@ -119,7 +124,8 @@ final class BackupCommands {
             firstTenantId,
             lastTenantId,
             false,
-            request.sendsRenewals()));
+            request.sendsRenewals(),
+            Math.max(restores.unusedEpoch(), request.unusedEpoch())));
     return new RestoreIds(firstTenantId, firstStreamIds);
   }
 
@@ -262,7 +268,15 @@ final class BackupCommands {
     RestoresRow restores = catalog.getRestores();
     long epoch = Math.max(restores.epoch() + 1, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
     transaction.put(
-        new RestoresRow(restores.origins(), catalog.getLastStreamId(), epoch, 0, 0, false, false));
+        new RestoresRow(
+            restores.origins(),
+            catalog.getLastStreamId(),
+            epoch,
+            0,
+            0,
+            false,
+            false,
+            restores.unusedEpoch()));
     return new Done();
   }
 

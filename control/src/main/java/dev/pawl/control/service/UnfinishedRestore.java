@@ -85,7 +85,8 @@ final class UnfinishedRestore {
               0,
               0,
               false,
-              false));
+              false,
+              restores.unusedEpoch()));
     }
     return isComplete;
   }
@@ -102,7 +103,8 @@ final class UnfinishedRestore {
             restores.firstTenantId(),
             restores.lastTenantId(),
             true,
-            restores.sendsRenewals()));
+            restores.sendsRenewals(),
+            restores.unusedEpoch()));
     return deleteRows(
             transaction,
             listTenants(catalog).stream().flatMap(tenant -> catalog.getStreams(tenant).stream()),

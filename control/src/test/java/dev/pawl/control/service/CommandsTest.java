@@ -140,7 +140,7 @@ class CommandsTest {
     setClusterVersion(3);
     removeTenant("acme");
     var saved = new SavedTenant(tenant.id(), "acme", Quotas.DEFAULT, List.of());
-    var begin = new BeginRestore(List.of(saved), List.of(), /* sendsRenewals= */ false);
+    var begin = new BeginRestore(List.of(saved), List.of(), /* sendsRenewals= */ false, 0);
     int firstTenantId = commit(it -> new BackupCommands(it).beginRestore(begin)).firstTenantId();
     var tokens = List.of(new SavedToken(revoked, Secrets.computeSha256(SECRET)));
     var request = new RestoreObjects(firstTenantId, List.of(), List.of(), tokens);

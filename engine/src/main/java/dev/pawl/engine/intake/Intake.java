@@ -210,8 +210,8 @@ final class Intake {
         index++) {
       advanceMessage();
       keyHash = chunk.getKeyHash(index);
-      if (!isOwnKey(stream)
-          || producerDeduplicator.isFiltered(stream, message)
+      // Only a key of this partition has instances, so it needs no hash for routing.
+      if (producerDeduplicator.isFiltered(stream, message)
           || !callbacks.findCurrentInstances(stream, keyHash, key)) {
         break;
       }

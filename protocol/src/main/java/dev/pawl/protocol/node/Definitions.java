@@ -77,6 +77,13 @@ public interface Definitions {
   /** Returns a number that rises with each finished restore, and is 0 before the first. */
   long getRestoreEpoch();
 
+  /**
+   * Returns the history epoch from which a new partition counts, so that it reuses no restored id.
+   */
+  default long getFirstCounterEpoch() {
+    return 0;
+  }
+
   /** Returns an entry for each partition, from 1, or none until cluster version 4 checks losses. */
   default List<PartitionLoss> getLosses() {
     return List.of();

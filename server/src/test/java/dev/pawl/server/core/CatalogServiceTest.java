@@ -250,7 +250,7 @@ class CatalogServiceTest {
   void restoreOfACommandWithoutRenewalsMayTakeMinutes() {
     var tenant = new CatalogBackup.SavedTenant(1, "restored", Quotas.DEFAULT, List.of());
     var ids =
-        cluster.callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of(), false));
+        cluster.callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of(), false, 0));
 
     cluster.events.runFor(120_000);
 
@@ -263,7 +263,7 @@ class CatalogServiceTest {
   void restoreOfACommandWithoutRenewalsMayTakeMinutesAfterAFailover() {
     var tenant = new CatalogBackup.SavedTenant(1, "restored", Quotas.DEFAULT, List.of());
     var ids =
-        cluster.callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of(), false));
+        cluster.callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of(), false, 0));
 
     cluster.kill(cluster.getCatalogLeaderId());
     cluster.events.runFor(120_000);

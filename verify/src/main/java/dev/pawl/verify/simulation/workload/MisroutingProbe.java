@@ -24,8 +24,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Acts as a client with a wrong map of slices. Each of its messages follows one that the partition
- * accepts, since such a message skips the checks of admission.
+ * Acts as a client with a wrong map of slices. Its foreign keys follow keys that the partition
+ * accepts, since such messages skip the checks of admission.
  */
 public final class MisroutingProbe {
   private static final String NAME = "misrouted";
