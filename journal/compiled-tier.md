@@ -1,5 +1,7 @@
 # The compiled tier
 
+The [native tier](native-tier.md) has replaced this translator.
+
 ## Problem
 
 The sandbox took 78% of a node's time on [`json`](json-guests.md), and more on scripts. A compiled tier was to be kept for tenants' binaries only if it made `json` twice as fast overall. It had to give

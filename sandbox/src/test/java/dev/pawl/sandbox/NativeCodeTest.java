@@ -222,33 +222,22 @@ class NativeCodeTest {
   }
 
   @Test
-  void guestFindsNoByteOfThePreviousOne() throws Exception {
-    String writer =
+  void callbackFindsNoByteOfThePreviousOne() throws Exception {
+    String fields =
         """
-        (memory.fill (i32.const 0) (i32.const 0xAB) (i32.const 512))
-        (i64.store (i32.const 511) (i64.const -1))
-        (memory.fill (i32.const 4096) (i32.const 0xAB) (i32.const 60000))
-        (loop (br_if 0 (local.get 0)))
+        (func (export "on_timer") (param i32)
+          (if (i32.eqz (local.get 0)) (then (call $emit (i32.const 0) (i32.const 65536)) (return)))
+          (memory.fill (i32.const 0) (i32.const 0xAB) (i32.const 512))
+          (i64.store (i32.const 511) (i64.const -1))
+          (memory.fill (i32.const 4096) (i32.const 0xAB) (i32.const 60000))
+          (loop (br_if 0 (i32.eq (local.get 0) (i32.const 2)))))
         """;
+    GuestModule module = Guests.load(1, fields, "");
     GuestExecutor executor = Tier.NATIVE.createExecutor();
-    for (int timerId : List.of(0, 1)) { // The second is abandoned while it is suspended.
-      String fields =
-          "(data (i32.const 1024) \"secret\") (func (export \"on_timer\") (param i32) (drop (i32.load (i32.const 1024)))"
-              + writer
-              + ")";
-      executor.start(
-          Guests.load(1, fields, ""),
-          Callback.TIMER,
-          timerId,
-          1 << 30,
-          1 << 20,
-          new RecordingHost());
-      GuestModule reader =
-          Guests.load(
-              1,
-              "(func (export \"on_timer\") (param i32) (call $emit (i32.const 0) (i32.const 65536)))",
-              "");
-      assertThat(Outcome.run(executor, reader, 1 << 20, 1 << 20).outputs())
+    // Once the image is cached, nothing is copied to a block of zeros. Timer 2 is abandoned.
+    for (int timerId : List.of(1, 2, 1, 1, 2)) {
+      executor.start(module, Callback.TIMER, timerId, 1 << 30, 1 << 20, new RecordingHost());
+      assertThat(Outcome.run(executor, module, 1 << 20, 1 << 20).outputs())
           .containsExactly(ByteBuffer.allocate(65_536));
     }
   }
