@@ -56,19 +56,16 @@ final class ItemTranslator {
       return;
     }
     if (anyItem instanceof SavedTotals item) {
-      // Those of a removed stream may be in any partition.
+      // Only their sum counts, so any of the stream's partitions may take them.
+      List<Integer> takers =
+          placement == null ? partitions : placement.routing().slices().listPartitions();
       sink.accept(
           new SavedTotals(
               streamId,
               requireNonNull(ids.tenantIds().get(item.tenantId())),
               item.messageCount(),
               item.fuel()),
-          placement == null
-              ? partitions.get(sourcePartition % partitions.size())
-              : placement
-                  .routing()
-                  .slices()
-                  .getPartition(getSavedSlice(placement, sourcePartition).getFirstHash()));
+          takers.get(sourcePartition % takers.size()));
     }
     if (placement == null) {
       return;

@@ -488,6 +488,17 @@ public final class Catalog implements Definitions {
     return restores.epoch();
   }
 
+  @Override
+  public long getFirstHistoryEpoch(int partition) {
+    Assignment assignment = assignments.get(partition);
+    if (assignment == null) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "this node's copy of the catalog lacks partition " + partition + "; retry");
+    }
+    return assignment.firstEpoch();
+  }
+
   /** The time of the last restore covers the ids that its original has issued since the backup. */
   @Override
   public long getFirstCounterEpoch() {

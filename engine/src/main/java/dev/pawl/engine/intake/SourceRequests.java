@@ -154,7 +154,10 @@ final class SourceRequests {
     Definitions definitions = directory.getDefinitions();
     // Kafka sources sum these, and must not take an added partition for a loss.
     boolean isOriginal = partitionId <= definitions.getPartitioner().originalPartitionCount();
-    return replica.getHistoryEpoch() + (isOriginal ? definitions.getRestoreEpoch() : 0);
+    return replica.getHistoryEpoch()
+        + (isOriginal
+            ? definitions.getRestoreEpoch()
+            : -definitions.getFirstHistoryEpoch(partitionId));
   }
 
   private static void requireNamedSource(long sourceId, long epoch) {

@@ -77,6 +77,11 @@ public interface Definitions {
   /** Returns a number that rises with each finished restore, and is 0 before the first. */
   long getRestoreEpoch();
 
+  /** Returns the history epoch in which a partition's group started, which is no loss. */
+  default long getFirstHistoryEpoch(int partition) {
+    return 0;
+  }
+
   /**
    * Returns the history epoch from which a new partition counts, so that it reuses no restored id.
    */

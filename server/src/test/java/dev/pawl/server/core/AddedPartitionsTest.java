@@ -11,6 +11,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.simulated.SimulatedDisk;
@@ -103,7 +104,9 @@ class AddedPartitionsTest {
     cluster.waitUntilHealthy();
     cluster.events.runFor(2_000); // Until the controller has its first report.
     cluster.callCatalog(new AddPartitions(3));
-    cluster.waitUntilHealthy();
+    int leaderId = cluster.waitUntilHealthy().leaderIdsByGroup().get(3);
+    // Kafka sources would take any other epoch for a loss.
+    assertThat(cluster.callPartition(leaderId, 3, new GetHistoryEpoch()).epoch()).isZero();
 
     cluster.kill(2);
     cluster.getDisk(2).restore(diskWithLostPartition);
