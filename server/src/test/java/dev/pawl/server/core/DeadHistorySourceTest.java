@@ -121,7 +121,8 @@ class DeadHistorySourceTest {
             "s",
             "(module (memory (export \"memory\") 1) (func (export \"on_message\")))");
     for (int sequence = 0; sequence < 400; sequence++) {
-      assertThat(stream.sendMessages(sequence, List.of("key"), "x".repeat(50_000))).isEqualTo(1);
+      assertThat(stream.sendMessages(sequence, List.of("key"), TestStream.LARGE_PAYLOAD))
+          .isEqualTo(1);
     }
     cluster.events.runFor(35_000);
   }

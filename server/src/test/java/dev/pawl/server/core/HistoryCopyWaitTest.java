@@ -42,7 +42,8 @@ class HistoryCopyWaitTest {
 
   private void sendMessages(int firstSequence, int count) {
     for (int sequence = firstSequence; sequence < firstSequence + count; sequence++) {
-      assertThat(stream.sendMessages(sequence, List.of("key"), "x".repeat(50_000))).isEqualTo(1);
+      assertThat(stream.sendMessages(sequence, List.of("key"), TestStream.LARGE_PAYLOAD))
+          .isEqualTo(1);
     }
   }
 

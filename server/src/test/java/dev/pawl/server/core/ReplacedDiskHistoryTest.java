@@ -34,7 +34,8 @@ class ReplacedDiskHistoryTest {
     cluster.kill(3);
     cluster.waitUntil(status -> status.demotedReplicaCount() == 2);
     for (int sequence = 0; sequence < MESSAGE_COUNT; sequence++) {
-      assertThat(stream.sendMessages(sequence, List.of("key"), "x".repeat(50_000))).isEqualTo(1);
+      assertThat(stream.sendMessages(sequence, List.of("key"), TestStream.LARGE_PAYLOAD))
+          .isEqualTo(1);
     }
   }
 

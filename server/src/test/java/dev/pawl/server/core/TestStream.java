@@ -20,10 +20,18 @@ import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 
 /** A stream of a {@link TestCluster} with one module, and a named source that sends to it. */
 final class TestStream {
+  /** Takes 50,000 bytes of the log, since compression gains too little on it. */
+  static final String LARGE_PAYLOAD =
+      new Random(1)
+          .ints(50_000, 0, 128)
+          .mapToObj(Character::toString)
+          .collect(Collectors.joining());
+
   private static final String MODULE = "m";
   private static final long SEND_TIMEOUT_MILLIS = 10_000;
 
