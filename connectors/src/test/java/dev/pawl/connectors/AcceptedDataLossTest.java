@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.connectors.kafka.Route;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
@@ -71,8 +73,14 @@ class AcceptedDataLossTest extends ConnectorTestBase {
     }
   }
 
+  /** An override does not cover a node that is still starting, so it waits until all answer. */
   static boolean tryAcceptDataLoss() {
     try {
+      ClusterStatus status =
+          PawlClient.callOnce(cluster.getClientOptions(), new GetClusterStatus());
+      if (status.members().stream().filter(ClusterStatus.Member::isUp).count() < 3) {
+        return false;
+      }
       PawlClient.callOnce(cluster.getClientOptions(), new ProceedWithout(List.of(1, 2), true));
       return true;
     } catch (PawlException _) {
