@@ -367,8 +367,8 @@ final class RandomFunction {
   }
 
   private long pickOffset() {
-    if (isRare(300)) {
-      return random.nextLong(2L << random.nextInt(32));
+    if (isRare(300)) { // An offset near 2^32 must not wrap to a valid address.
+      return isRare(3) ? (1L << 32) - random.nextInt(1, 600) : random.nextLong(2L << random.nextInt(32));
     }
     return random.nextInt(isRare(30) ? maxValidOffset : isRare(4) ? 700 : 40);
   }
