@@ -368,7 +368,9 @@ final class RandomFunction {
 
   private long pickOffset() {
     if (isRare(300)) { // An offset near 2^32 must not wrap to a valid address.
-      return isRare(3) ? (1L << 32) - random.nextInt(1, 600) : random.nextLong(2L << random.nextInt(32));
+      return isRare(3)
+          ? (1L << 32) - random.nextInt(1, 600)
+          : random.nextLong(2L << random.nextInt(32));
     }
     return random.nextInt(isRare(30) ? maxValidOffset : isRare(4) ? 700 : 40);
   }
@@ -408,10 +410,18 @@ final class RandomFunction {
 
   /** The operands before {@code firstOperand} are already on the stack. */
   private void writeOperator(Operator operator, int firstOperand, int depth) {
-    operator.operandTypes().stream().skip(firstOperand).forEach(it -> writeExpression(it, depth));
-    if ((operator.name().contains("div_") || operator.name().contains("rem_")) && !isRare(10)) {
-      ValueType result = operator.resultType();
-      code.writeConstant(result, 1).writeHex(result == I32 ? "72" : "84");
+    ValueType result = operator.resultType();
+    boolean isDivision = operator.name().contains("div_") || operator.name().contains("rem_");
+    if (isDivision && isRare(3)) {
+      // Without temporaries, a value that outlives the division may be in a register that it uses.
+      code.writeHex("20").writeNumber(pickLocal(result));
+      long divisor = pickConstant(result);
+      code.writeConstant(result, divisor == 0 ? 1 : divisor);
+    } else {
+      operator.operandTypes().stream().skip(firstOperand).forEach(it -> writeExpression(it, depth));
+      if (isDivision && !isRare(10)) {
+        code.writeConstant(result, 1).writeHex(result == I32 ? "72" : "84");
+      }
     }
     code.writeBytes(operator.code());
   }

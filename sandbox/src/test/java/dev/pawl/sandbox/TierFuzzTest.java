@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestModule;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.graph.CompilerBudget;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -28,28 +32,15 @@ class TierFuzzTest {
     GuestExecutor reference = Tier.INTERPRETER.createExecutor();
     GuestExecutor executor = tier.createExecutor();
     long trapCount = 0;
+    long oversizedCount = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      ExecutionLevel level = seed % 3 == 0 ? ExecutionLevel.INITIALIZER : ExecutionLevel.CURRENT;
-      GuestModule module =
-          new WasmRuntime().load(new RandomModule(seed).createBinary(), level, CONFIG);
-      SplittableRandom random = new SplittableRandom(seed);
-      for (int id = 0; id < CASES_PER_SEED; id++) {
-        long fuelLimit = MAX_FUEL;
-        Outcome expected = Outcome.run(reference, module, id, fuelLimit, fuelLimit);
-        trapCount += expected.trapMessage().isEmpty() ? 0 : 1;
-        if (id % 8 == 7) {
-          fuelLimit = expected.fuelUsed() - random.nextLong(id % 16 == 7 ? 3 : expected.fuelUsed());
-          expected = Outcome.run(reference, module, id, fuelLimit, fuelLimit);
-        }
-        long sliceFuel = random.nextBoolean() ? fuelLimit : random.nextLong(300);
-        Outcome actual = Outcome.run(executor, module, id, fuelLimit, sliceFuel);
-        if (!actual.equals(expected)) {
-          fail(
-              "seed %d, id %d, fuelLimit %d, sliceFuel %d: expected %s but got %s",
-              seed, id, fuelLimit, sliceFuel, expected, actual);
-        }
+      try {
+        trapCount += compareCases(reference, executor, seed);
+      } catch (CompilerBudget.ExceededException _) {
+        oversizedCount++; // A node would interpret the module.
       }
     }
+    assertThat(oversizedCount).isLessThanOrEqualTo(SEED_COUNT / 1000);
     if (executor instanceof NativeTestExecutor compiled) {
       assertThat(compiled.getReturnCount()).isGreaterThan(SEED_COUNT * (CASES_PER_SEED / 2L));
       // Deep recursions and addresses that wrap are correct, but slow.
@@ -58,5 +49,50 @@ class TierFuzzTest {
     assertThat((double) trapCount / SEED_COUNT / CASES_PER_SEED)
         .as("the share of cases that trap")
         .isBetween(0.05, 0.5);
+  }
+
+  /** Random modules seldom combine a wrapping address with more constants than have registers. */
+  @ParameterizedTest
+  @EnumSource
+  void addressThatWrapsByALargeOffsetTraps(Tier tier) throws Exception {
+    String constants =
+        IntStream.range(1, 200)
+            .mapToObj("(i32.store (i32.const 0) (i32.const %d))"::formatted)
+            .collect(Collectors.joining());
+    String function =
+        "(func (export \"on_timer\") (param i32) %s (i32.store offset=0x10000 (local.get 0) (i32.const 1)))"
+            .formatted(constants);
+    GuestModule module = Guests.load(2, function, "");
+    GuestExecutor executor = tier.createExecutor();
+    assertThat(Outcome.run(executor, module, 0, MAX_FUEL, MAX_FUEL).trapMessage()).isEmpty();
+    assertThat(Outcome.run(executor, module, -0x10000, MAX_FUEL, MAX_FUEL).trapMessage())
+        .contains("out of bounds");
+  }
+
+  /** Returns how many of the module's cases trap. */
+  private static int compareCases(GuestExecutor reference, GuestExecutor executor, long seed)
+      throws InvalidModuleException {
+    int trapCount = 0;
+    ExecutionLevel level = seed % 3 == 0 ? ExecutionLevel.INITIALIZER : ExecutionLevel.CURRENT;
+    GuestModule module =
+        new WasmRuntime().load(new RandomModule(seed).createBinary(), level, CONFIG);
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int id = 0; id < CASES_PER_SEED; id++) {
+      long fuelLimit = MAX_FUEL;
+      Outcome expected = Outcome.run(reference, module, id, fuelLimit, fuelLimit);
+      trapCount += expected.trapMessage().isEmpty() ? 0 : 1;
+      if (id % 8 == 7) {
+        fuelLimit = expected.fuelUsed() - random.nextLong(id % 16 == 7 ? 3 : expected.fuelUsed());
+        expected = Outcome.run(reference, module, id, fuelLimit, fuelLimit);
+      }
+      long sliceFuel = random.nextBoolean() ? fuelLimit : random.nextLong(300);
+      Outcome actual = Outcome.run(executor, module, id, fuelLimit, sliceFuel);
+      if (!actual.equals(expected)) {
+        fail(
+            "seed %d, id %d, fuelLimit %d, sliceFuel %d: expected %s but got %s",
+            seed, id, fuelLimit, sliceFuel, expected, actual);
+      }
+    }
+    return trapCount;
   }
 }
