@@ -2,9 +2,11 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.ListTenantPartitions;
+import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -40,6 +42,25 @@ class StreamLocalityTest {
                 .orElseThrow();
     victimIds.forEach(cluster::kill);
     cluster.events.runFor(3_000);
+  }
+
+  @Test
+  void changeNeedsExactlyThePartitionOfItsStream() {
+    int leaderId = cluster.getCatalogLeaderId();
+    List<List<Integer>> replicaIds =
+        cluster.callNode(leaderId, new GetRouting()).replicaIdsByGroup();
+    for (int partition = 1; partition <= PARTITION_COUNT; partition++) {
+      Runnable deploy = createCall(leaderId, createDeploy("t" + partition, true));
+      Runnable removal = createCall(leaderId, new RemoveModule("t" + partition, "s", "m"));
+      if (replicaIds.get(partition).containsAll(victimIds)) {
+        String lag = "1 partitions, among them [" + partition + "]";
+        TestCluster.assertFails(ErrorCode.UNAVAILABLE, lag, deploy);
+        TestCluster.assertFails(ErrorCode.OUTCOME_UNKNOWN, lag, removal);
+      } else {
+        deploy.run();
+        removal.run();
+      }
+    }
   }
 
   @Test
@@ -84,6 +105,10 @@ class StreamLocalityTest {
     victimIds.forEach(cluster::start);
     cluster.waitUntilHealthy();
     assertThat(cluster.callCatalog(createDeploy("t1", false)).isChanged()).isTrue();
+  }
+
+  private Runnable createCall(int nodeId, CatalogRequest<?> request) {
+    return () -> cluster.callNode(nodeId, request);
   }
 
   private DeployModule createDeploy(String tenant, boolean resetsState) {
