@@ -22,6 +22,8 @@ import java.util.random.RandomGenerator;
 
 /** Runs the steps of {@link Execution}s in slices of fuel, and charges their tenants. */
 final class ExecutionRunner {
+  private static final int NATIVE_STEP_DIVISOR = 4;
+
   private final Replica replica;
   private final PartitionState state;
   private final LeaderLog log;
@@ -66,9 +68,13 @@ final class ExecutionRunner {
       ActiveModule module = stream.modules()[step.moduleIndex];
       logs.setCallback(stream, module, execution.getInvocation());
       boolean hasEnded = step.isStarted ? context.resume() : startStep(execution, step, module);
-      fuel += context.getSliceElapsedFuel();
-      scheduler.correctShare(
-          stream.tenant(), context.getSliceElapsedFuel() - context.getSliceFuelUsed());
+      // Like its slices, the steps of machine code may take longer before they are suspended.
+      long elapsedFuel = context.getSliceElapsedFuel();
+      fuel +=
+          elapsedFuel < context.getSliceFuelUsed()
+              ? elapsedFuel / NATIVE_STEP_DIVISOR
+              : elapsedFuel;
+      scheduler.correctShare(stream.tenant(), elapsedFuel - context.getSliceFuelUsed());
       if (!hasEnded) {
         scheduler.chargeFuel(stream.tenant(), context.getSliceFuelUsed());
         return;

@@ -29,11 +29,15 @@ final class TieredExecutor implements GuestExecutor {
 
   private static final int CALLBACKS_PER_EARLY_SAMPLE = 16;
 
-  /**
-   * The interpreter's usual speed. A native slice lasts as long as it would take for the slice's
-   * fuel.
-   */
+  /** The interpreter's usual speed. */
   private static final double NANOS_PER_FUEL = 1.6;
+
+  /**
+   * A native slice lasts this many times as long as a usual interpreted one, which is less than the
+   * slowest. A suspension stops its tenant for a turn, so a realistic script must not need one even
+   * on a busy machine.
+   */
+  private static final int NATIVE_SLICE_FACTOR = 3;
 
   private enum Mode {
     /** There is no machine code to run. */
@@ -214,7 +218,8 @@ final class TieredExecutor implements GuestExecutor {
       do {
         status = runner.runSlice(sliceFuel);
         elapsedFuel = (long) ((clock.getAsLong() - startNanos) / NANOS_PER_FUEL);
-      } while (status == NativeRunner.Status.SUSPENDED && elapsedFuel < sliceFuel);
+      } while (status == NativeRunner.Status.SUSPENDED
+          && elapsedFuel / NATIVE_SLICE_FACTOR < sliceFuel);
       // A thread that was preempted must not cost the tenant its share.
       earlierElapsedFuel += Math.min(elapsedFuel, runner.getFuelUsed() - startFuel);
       return status;
