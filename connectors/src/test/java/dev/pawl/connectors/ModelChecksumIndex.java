@@ -18,8 +18,20 @@ final class ModelChecksumIndex implements ChecksumIndex {
   final Map<String, Entry> unflushedByKey = new HashMap<>();
 
   @Override
-  public void addRecord(ConsumerRecord<byte[], byte[]> record) {
-    unflushedByKey.put(new String(record.key(), UTF_8), Entry.of(record));
+  public void addRecord(long writerId, ConsumerRecord<byte[], byte[]> record) {
+    unflushedByKey.put(new String(record.key(), UTF_8), Entry.of(writerId, record));
+  }
+
+  @Override
+  public void addAgreedEnd(long writerId, int partition, long position) {
+    unflushedByKey.put("writer-" + writerId, new Entry(writerId, position, 0));
+  }
+
+  @Override
+  public long findAgreedEnd(long writerId, int partition) {
+    flush();
+    Entry entry = storedByKey.get("writer-" + writerId);
+    return entry == null ? 0 : entry.position();
   }
 
   @Override

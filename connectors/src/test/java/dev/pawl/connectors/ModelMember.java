@@ -47,6 +47,9 @@ final class ModelMember {
     final ModelChecksumIndex checksums = new ModelChecksumIndex();
     ModelMember owner;
 
+    /** The last checkpoint that any member has tried to commit, or null. */
+    Checkpoint copy;
+
     /** That of the Pawl cluster which the next member feeds. */
     long clusterId = 1;
   }
@@ -111,7 +114,7 @@ final class ModelMember {
     this.log = log;
     this.group = group;
     group.owner = this;
-    start(new Resumption(Checkpoint.parse(group.offset).withCluster(group.clusterId), null));
+    start(Resumption.ofNewOwner(Checkpoint.parse(group.offset).withCluster(group.clusterId)));
   }
 
   PartitionProgress getProgress() {
@@ -208,6 +211,7 @@ final class ModelMember {
 
   boolean tryCommit(boolean isClosing) {
     Checkpoint checkpoint = createCheckpoint(isClosing);
+    group.copy = checkpoint;
     if (group.owner == this) {
       group.checksums.flush();
       group.offset = checkpoint.toKafkaOffset();

@@ -2,6 +2,7 @@ package dev.pawl.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.connectors.ModelMember.Group;
 import dev.pawl.connectors.ModelMember.Stream;
@@ -33,6 +34,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SourcePositionsTest {
   enum Fault {
     CRASH,
+    /** The member pauses, and its successor starts. */
+    EXPULSION,
+    /** Kafka reuses offsets, the expelled members read them, and the cleaner runs. */
+    EXPELLED_READ,
     ELECTION,
     UNCLEAN_ELECTION,
     REUSED_OFFSETS,
@@ -63,6 +68,7 @@ class SourcePositionsTest {
     TRUNCATED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.RETENTION)),
     REUSED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.REUSED_OFFSETS)),
     REUSED_AND_COMPACTED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.KEY_COMPACTION)),
+    EXPELLED(EnumSet.of(Fault.EXPULSION, Fault.EXPELLED_READ, Fault.KEY_COMPACTION)),
     REUSED_AND_EXPIRED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.RETENTION)),
     ROLLED_BACK_AND_COMPACTED(
         EnumSet.of(
@@ -97,6 +103,7 @@ class SourcePositionsTest {
     final Set<Integer> uncommittedIds = new HashSet<>();
 
     final List<Fault> faults = new ArrayList<>();
+    final List<ModelMember> expelledMembers = new ArrayList<>();
 
     long highestEndOffset;
     long snapshotEndOffset;
@@ -164,6 +171,12 @@ class SourcePositionsTest {
       long offset = random.nextLong(log.startOffset, log.endOffset + 1);
       switch (fault) {
         case CRASH -> crash();
+        case EXPULSION -> expelMember();
+        case EXPELLED_READ -> {
+          injectFault(Fault.REUSED_OFFSETS);
+          expelledMembers.removeIf(expelled -> !tryReadAsExpelled(expelled));
+          injectFault(Fault.KEY_COMPACTION);
+        }
         case ELECTION -> log.electLeader();
         case UNCLEAN_ELECTION -> {
           truncate(offset);
@@ -222,6 +235,34 @@ class SourcePositionsTest {
       }
       if (member != null) {
         member.getProgress().onReconnection();
+      }
+    }
+
+    void expelMember() {
+      if (member != null) {
+        expelledMembers.add(member);
+      }
+      crash();
+      group.owner = null;
+    }
+
+    /** Returns false if {@code expelled} has stopped with an error. */
+    boolean tryReadAsExpelled(ModelMember expelled) {
+      expelled.getProgress().onReconnection();
+      try {
+        // The first poll only verifies the log.
+        expelled.read(1);
+        expelled.read(200);
+        if (random.nextBoolean()) {
+          expelled.restart(stream);
+          expelled.read(1);
+          expelled.read(200);
+        }
+        expelled.tryCommit(/* isClosing= */ false);
+        group.checksums.flush();
+        return true;
+      } catch (PawlException | RestartRequiredException _) {
+        return false;
       }
     }
 
@@ -327,6 +368,25 @@ class SourcePositionsTest {
   }
 
   @Test
+  void copyOfAnExpelledMemberVerifiesNoMarkOfItsSuccessor() {
+    Model model = new Model(Mix.HARMLESS, 0);
+    model.append(10);
+    model.runToEnd();
+    ModelMember expelled = model.member;
+    model.expelMember();
+    model.append(20);
+    model.runToEnd();
+    model.expelMember();
+    model.truncate(10);
+    model.append(30);
+    assertThat(model.tryReadAsExpelled(expelled)).isTrue();
+    // The group's offset expires.
+    model.group.offset = model.group.copy.toUnfenced().toKafkaOffset();
+
+    assertThatThrownBy(model::runToEnd).hasMessageContaining("without a new leader epoch");
+  }
+
+  @Test
   void recordAtTheOffsetOfALostMarkerIsAppliedAfterTheLastSampleHasExpired() {
     Model model = new Model(Mix.HARMLESS, 0);
     model.append(1);
@@ -373,7 +433,7 @@ class SourcePositionsTest {
       String description = "seed %d with %s".formatted(seed, model.faults);
       assertThat(model.stream.appliedIds).as(description).doesNotHaveDuplicates();
       switch (mix) {
-        case TRUNCATED, REUSED, REUSED_AND_COMPACTED, ROLLED_BACK_AND_COMPACTED -> {}
+        case TRUNCATED, EXPELLED, REUSED, REUSED_AND_COMPACTED, ROLLED_BACK_AND_COMPACTED -> {}
         case COMPACTED, KEYS_COMPACTED, RESTORED, UPGRADED_AND_COMPACTED ->
             assertThat(model.deadLetterIds).as(description).isSubsetOf(model.uncommittedIds);
         case HARMLESS, UPGRADED, ROLLED_BACK, REUSED_AND_EXPIRED ->

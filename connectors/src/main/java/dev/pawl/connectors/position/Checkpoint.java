@@ -89,7 +89,7 @@ public record Checkpoint(
   private static final Pattern VERSIONS_2_AND_3 =
       Pattern.compile(
           "(2|3) [\\w-]{22} \\d{1,18} (true|false) \\d{1,18}"
-              + "( \\S+( \\d{1,19}){3} -?\\d{1,9} \\d+:[-\\d:,]+"
+              + "( \\S+( \\d{1,19}){3} -?\\d{1,9} \\d{1,19},\\d+:[-\\d:,]+"
               + " -?\\d{1,19}(:\\d{1,18}){2})?( \\d{1,19})*");
 
   public Checkpoint {
@@ -237,6 +237,19 @@ public record Checkpoint(
 
   Checkpoint withVerifiedEnd(long verifiedEnd) {
     return withDelivery(delivery.withVerifiedEnd(verifiedEnd));
+  }
+
+  /**
+   * Returns what this checkpoint proves without a fenced commit. A later owner may have read
+   * another log, so it has no {@link DeliveryBound}, and verifies no mark after its settled end.
+   */
+  public Checkpoint toUnfenced() {
+    long verifiedEnd = delivery.verifiedEnd();
+    return withBound(LogPosition.NONE)
+        .withVerifiedEnd(
+            verifiedEnd == LogPosition.NONE
+                ? verifiedEnd
+                : Math.min(verifiedEnd, delivery.settledEnd()));
   }
 
   Checkpoint withGap(DeliveryGap gap) {

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * key:   16 bytes of the SHA-256 of the group, the topic's id, the partition and the record's key
- * value: | position: 8 bytes | checksum: 4 bytes |
+ * value: | writer id: 8 bytes | position: 8 bytes | checksum: 4 bytes |
+ *
+ * key:   | writer id: 8 bytes |
+ * value: | agreed end: 8 bytes |
  * </pre>
  */
 public final class ChecksumTopic implements ChecksumIndex, AutoCloseable {
@@ -72,42 +75,67 @@ public final class ChecksumTopic implements ChecksumIndex, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // flush() throws the error.
-  public void addRecord(ConsumerRecord<byte[], byte[]> record) {
-    if (producer == null || !isInputCompacted) {
+  public void addRecord(long writerId, ConsumerRecord<byte[], byte[]> record) {
+    if (!isInputCompacted) {
       return;
     }
-    Entry entry = Entry.of(record);
+    Entry entry = Entry.of(writerId, record);
     byte[] value =
-        ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+        ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+            .putLong(writerId)
             .putLong(entry.position())
             .putInt((int) entry.checksum())
             .array();
-    producer.send(
-        new ProducerRecord<>(name, record.partition() % partitionCount, hashKey(record), value),
-        (_, error) -> firstError.compareAndSet(null, error));
+    sendValue(record.partition(), hashKey(record), value);
+  }
+
+  @Override
+  public void addAgreedEnd(long writerId, int partition, long position) {
+    sendValue(partition, encodeLong(writerId), encodeLong(position));
   }
 
   @Override
   public List<Entry> findEntries(ConsumerRecord<byte[], byte[]> record) {
+    return findValues(record.partition(), hashKey(record)).stream()
+        .map(it -> new Entry(it.getLong(), it.getLong(), Integer.toUnsignedLong(it.getInt())))
+        .toList();
+  }
+
+  @Override
+  public long findAgreedEnd(long writerId, int partition) {
+    return findValues(partition, encodeLong(writerId)).stream()
+        .mapToLong(ByteBuffer::getLong)
+        .max()
+        .orElse(0);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // flush() throws the error.
+  private void sendValue(int inputPartition, byte[] key, byte[] value) {
+    if (producer != null) {
+      producer.send(
+          new ProducerRecord<>(name, inputPartition % partitionCount, key, value),
+          (_, error) -> firstError.compareAndSet(null, error));
+    }
+  }
+
+  private Deque<ByteBuffer> findValues(int inputPartition, byte[] key) {
     flush();
-    Deque<Entry> entries = new ArrayDeque<>();
-    byte[] key = hashKey(record);
+    Deque<ByteBuffer> values = new ArrayDeque<>();
     KafkaCluster.findTopic(admin, name)
-        .map(topic -> new TopicPartition(name, record.partition() % topic.partitions().size()))
+        .map(topic -> new TopicPartition(name, inputPartition % topic.partitions().size()))
         .ifPresent(
             partition ->
                 new CompactedTopic(kafka, partition)
                     .readRecords(
                         stored -> {
                           if (Arrays.equals(stored.key(), key)) {
-                            entries.addLast(parseEntry(stored.value()));
+                            values.addLast(ByteBuffer.wrap(stored.value()));
                           }
-                          if (entries.size() > MAX_FOUND_ENTRY_COUNT) {
-                            entries.removeFirst();
+                          if (values.size() > MAX_FOUND_ENTRY_COUNT) {
+                            values.removeFirst();
                           }
                         }));
-    return List.copyOf(entries);
+    return values;
   }
 
   /** Returns once Kafka has every entry. Call it before the samples that count them are stored. */
@@ -160,8 +188,7 @@ public final class ChecksumTopic implements ChecksumIndex, AutoCloseable {
     return Arrays.copyOf(digest.digest(requireNonNullElse(record.key(), Bytes.EMPTY)), KEY_BYTES);
   }
 
-  private static Entry parseEntry(byte[] value) {
-    ByteBuffer buffer = ByteBuffer.wrap(value);
-    return new Entry(buffer.getLong(), Integer.toUnsignedLong(buffer.getInt()));
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 }

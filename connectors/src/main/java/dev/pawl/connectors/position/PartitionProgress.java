@@ -9,6 +9,7 @@ import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +40,7 @@ public final class PartitionProgress {
   private final String group;
   private final PartitionLog log;
   private final ChecksumIndex checksums;
+  private final long writerId;
   private final Consumer<Checkpoint> firstHistoryListener;
   private Checkpoint start;
   private ReadPosition readPosition;
@@ -74,8 +76,21 @@ public final class PartitionProgress {
   /** Whether the log was verified since the consumer's last new connection. */
   private boolean isVerificationCurrent;
 
-  /** Where a partition starts, and the check of its second read if it needs one. */
-  public record Resumption(Checkpoint checkpoint, @Nullable Recount recount) {}
+  /**
+   * Where a partition starts, and the check of its second read if it needs one.
+   *
+   * @param writerId see {@link ChecksumIndex}. A restart keeps it, because its samples may be
+   *     uncommitted
+   */
+  public record Resumption(Checkpoint checkpoint, @Nullable Recount recount, long writerId) {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Returns the start of a new owner, which has loaded {@code stored} from Kafka. */
+    public static Resumption ofNewOwner(Checkpoint stored) {
+      return new Resumption(
+          stored, null, RANDOM.nextLong(RecordSamples.NO_WRITER_ID + 1, Long.MAX_VALUE));
+    }
+  }
 
   /** {@code firstHistoryListener} must store its checkpoint, which precedes the first send. */
   public PartitionProgress(
@@ -90,6 +105,7 @@ public final class PartitionProgress {
     this.checksums = checksums;
     start = resumption.checkpoint();
     recount = resumption.recount();
+    writerId = resumption.writerId();
     epochEnds = new ArrayList<>(start.epochEnds());
     deliveryBound = new DeliveryBound(start);
     markChecksums = new MarkChecksums(start.topicId().hashCode());
@@ -333,7 +349,7 @@ public final class PartitionProgress {
 
   private void addSample() {
     if (lastUnsampledRecord != null) {
-      samples = samples.withRecords(unsampledCount, lastUnsampledRecord);
+      samples = samples.withRecords(writerId, unsampledCount, lastUnsampledRecord);
       unsampledCount = 0;
       lastUnsampledRecord = null;
     }
@@ -346,12 +362,24 @@ public final class PartitionProgress {
     long sampledEndOffset = samples.getEndOffset();
     for (ConsumerRecord<byte[], byte[]> record : read.records()) {
       if (record.offset() >= sampledEndOffset) {
+        if (unsampledCount == 0 && samples.writerId() != writerId) {
+          addAgreedEnds();
+        }
         unsampledCount++;
         lastUnsampledRecord = record;
-        checksums.addRecord(record);
+        checksums.addRecord(writerId, record);
       }
     }
     leaderEpoch = Math.max(leaderEpoch, LogPosition.getEpoch(read.endPosition()));
+  }
+
+  /** The loaded samples describe the log of their writer, and the one that this has verified. */
+  private void addAgreedEnds() {
+    int partition = log.getPartition().partition();
+    if (samples.writerId() != RecordSamples.NO_WRITER_ID) {
+      checksums.addAgreedEnd(samples.writerId(), partition, samples.getEndPosition());
+      checksums.addAgreedEnd(writerId, partition, samples.getEndPosition());
+    }
   }
 
   /** See {@link ReadPosition#advance}. Call {@link #verifyIfDue} first. */
@@ -483,7 +511,7 @@ public final class PartitionProgress {
     OptionalLong mark =
         historyId == checkpoint.historyId() ? OptionalLong.empty() : lowestMark.get();
     if (mark.isEmpty()) {
-      return new Resumption(checkpoint, null);
+      return new Resumption(checkpoint, null, writerId);
     }
     long markPosition = mark.getAsLong();
     long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
@@ -512,7 +540,8 @@ public final class PartitionProgress {
             });
     return new Resumption(
         rewound.withHistoryId(historyId),
-        rewound.getOffset() < checkpoint.samples().getEndOffset() ? secondRead : null);
+        rewound.getOffset() < checkpoint.samples().getEndOffset() ? secondRead : null,
+        writerId);
   }
 
   /** Reports that Pawl may lack the offsets from {@code offset} up to {@code endOffset}. */

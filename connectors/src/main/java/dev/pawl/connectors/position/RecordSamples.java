@@ -15,11 +15,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * What a source has read from one Kafka partition, by content: the checksums of some records, and
  * the number of records between them. The last sample is the last record that was read. Its text is
- * {@code END_POSITION:RECORD_COUNT:CHECKSUM,...}.
+ * {@code WRITER_ID,END_POSITION:RECORD_COUNT:CHECKSUM,...}.
  *
+ * @param writerId the {@link ChecksumIndex writer} that added the last sample, or {@link
+ *     #NO_WRITER_ID}
  * @param samples oldest first, and never empty
  */
-public record RecordSamples(List<Sample> samples) {
+public record RecordSamples(long writerId, List<Sample> samples) {
+  static final long NO_WRITER_ID = 0;
+
   /** Keeps a checkpoint below Kafka's default limit of 4 KiB on an offset's metadata. */
   private static final int MAX_SAMPLE_COUNT = 32;
 
@@ -61,12 +65,15 @@ public record RecordSamples(List<Sample> samples) {
 
   /** Returns the samples of a log of which nothing before {@code position} is known. */
   public static RecordSamples startAt(long position) {
-    return new RecordSamples(List.of(new Sample(position, UNKNOWN, UNKNOWN)));
+    return new RecordSamples(NO_WRITER_ID, List.of(new Sample(position, UNKNOWN, UNKNOWN)));
   }
 
   static RecordSamples parse(String text) {
+    String[] fields = text.split(",", -1);
     return new RecordSamples(
-        Arrays.stream(text.split(",", -1))
+        Long.parseLong(fields[0]),
+        Arrays.stream(fields)
+            .skip(1)
             .map(field -> Arrays.stream(field.split(":", 3)).mapToLong(Long::parseLong).toArray())
             .map(values -> new Sample(values[0], values[1], values[2]))
             .toList());
@@ -75,7 +82,7 @@ public record RecordSamples(List<Sample> samples) {
   String encode() {
     return samples.stream()
         .map(sample -> sample.endPosition() + ":" + sample.recordCount() + ":" + sample.checksum())
-        .collect(joining(","));
+        .collect(joining(",", writerId + ",", ""));
   }
 
   long getEndPosition() {
@@ -87,8 +94,10 @@ public record RecordSamples(List<Sample> samples) {
   }
 
   /** Adds the {@code recordCount} records since the last sample, up to {@code lastRecord}. */
-  RecordSamples withRecords(long recordCount, ConsumerRecord<byte[], byte[]> lastRecord) {
+  RecordSamples withRecords(
+      long newWriterId, long recordCount, ConsumerRecord<byte[], byte[]> lastRecord) {
     return withSample(
+        newWriterId,
         new Sample(
             LogPosition.of(lastRecord) + 1,
             recordCount,
@@ -98,7 +107,7 @@ public record RecordSamples(List<Sample> samples) {
   /** Adds the unknown range up to {@code position}, if that follows the last sample. */
   private RecordSamples skipTo(long position) {
     return LogPosition.getOffset(position) > getEndOffset()
-        ? withSample(new Sample(position, UNKNOWN, UNKNOWN))
+        ? withSample(writerId, new Sample(position, UNKNOWN, UNKNOWN))
         : this;
   }
 
@@ -156,7 +165,7 @@ public record RecordSamples(List<Sample> samples) {
         return sample.compareChecksum(RecordChecksums.computeChecksum(record), validCount);
       }
     }
-    return checksums.wasRead(record, log)
+    return checksums.wasRead(record, log, this)
         ? new Matching(validCount)
         : new Unverifiable(record.offset());
   }
@@ -165,11 +174,11 @@ public record RecordSamples(List<Sample> samples) {
   RecordSamples keepFirst(int count, long position) {
     return count == 0
         ? startAt(position)
-        : new RecordSamples(samples.subList(0, count)).skipTo(position);
+        : new RecordSamples(writerId, samples.subList(0, count)).skipTo(position);
   }
 
   /** Beyond the limit, it joins the two ranges that are shortest for their distance to the end. */
-  private RecordSamples withSample(Sample last) {
+  private RecordSamples withSample(long newWriterId, Sample last) {
     List<Sample> result = new ArrayList<>(samples);
     result.add(last);
     if (result.size() > MAX_SAMPLE_COUNT) {
@@ -187,7 +196,7 @@ public record RecordSamples(List<Sample> samples) {
               : UNKNOWN;
       result.set(bestIndex, new Sample(next.endPosition(), recordCount, next.checksum()));
     }
-    return new RecordSamples(List.copyOf(result));
+    return new RecordSamples(newWriterId, List.copyOf(result));
   }
 
   private static double computeJoinCost(List<Sample> samples, int index) {

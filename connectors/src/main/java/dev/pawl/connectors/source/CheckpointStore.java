@@ -11,7 +11,6 @@ import dev.pawl.connectors.kafka.PartitionLog;
 import dev.pawl.connectors.position.Checkpoint;
 import dev.pawl.connectors.position.ChecksumIndex;
 import dev.pawl.connectors.position.ChecksumTopic;
-import dev.pawl.connectors.position.DeliveryBound;
 import dev.pawl.connectors.position.PartitionProgress;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
@@ -312,11 +311,11 @@ final class CheckpointStore implements AutoCloseable {
     return Checkpoint.createFirst(fields[0], offset);
   }
 
-  /** Kafka does not fence a copy, so it proves no {@link DeliveryBound}. */
+  /** Kafka does not fence a copy, so an expelled member may have written it. */
   private static Checkpoint parseCopy(String text) {
     String[] fields = text.split(" ", 2);
     return Checkpoint.parse(LogPosition.toKafkaOffset(Long.parseLong(fields[0]), fields[1]))
-        .withBound(LogPosition.NONE);
+        .toUnfenced();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The next save repeats a copy that has failed.

@@ -143,7 +143,7 @@ public final class KafkaSource implements ConsumerRebalanceListener {
               (partition, stored) ->
                   startPartition(
                       partition,
-                      new Resumption(stored.checkpoint(), null),
+                      Resumption.ofNewOwner(stored.checkpoint()),
                       stored.legacyBindings()));
     } catch (OffsetOutOfRangeException e) {
       // pollRecords would take this for a revoked partition's error, and never start the others.
