@@ -19,7 +19,7 @@ A log loses only its end. So the **last retained record below the position** pro
 | Blocks of checksums by offset | 3 bytes a record, but they need their own cleaner, which must scan the input topic |
 | **A compacted topic with each key's last checksum** (`ChecksumTopic`) | Chosen. Kafka's cleaner bounds it |
 
-Only a matching entry counts, so the topic needs no fencing and no transaction: a lost entry causes a refusal, never a skip. Entries are flushed before the commit whose samples count them.
+Only a matching entry counts, so a lost entry causes a refusal, never a skip. The guess that the topic therefore needs no fencing [was wrong](kafka-expelled-writers.md). Entries are flushed before the commit whose samples count them.
 After a crash an entry can be ahead of the samples, and of a later record of that key. Then that later record is compared, which compaction cannot have removed while it kept the earlier one.
 
 ## Marks

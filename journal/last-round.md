@@ -109,6 +109,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [J30](suspected-replication-bugs.md) | not reproduced | None |
 | [kafka4/02](bugs/kafka4-02.md) (backlog-distance) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted` |
 | [kafka-uncounted-range](kafka-batch-headers.md) | fixed in 0.3.0 | `SourcePositionsTest`, `SourceRecoveryTest.restoreIsNoErrorForTransactionsThatRelease020HasRead` |
+| [kafka-expelled-writers](kafka-expelled-writers.md) | found and fixed before 0.3.0 | `SourcePositionsTest`, mix `EXPELLED` |
 | [kafka-unsampled-reuse](kafka-compacted-positions.md) | fixed in 0.3.0, but for a remainder that is proven undetectable | `SourcePositionsTest`, `RestoredBrokerTest.lossIsToldFromCompactionAlthoughEverySampleIsCompacted` |
 | [kafka6/01](bugs/kafka6-01.md) | fixed | `SourcePositionsTest`, `SourceRecoveryTest.restoreIsReportedForATopicThatAnEarlierPolicyHasCompacted` |
 | [kafka9/03](bugs/kafka9-03.md) | fixed | `UnseenStreamTest.newStreamGetsNoRecordOfAPredecessorThatWasIdleSinceTheUpgrade`, `ConnectorCommandsTest.everyStreamIsANamesakeOnceANameIsEvicted` |

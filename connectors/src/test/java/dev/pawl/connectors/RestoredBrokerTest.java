@@ -134,11 +134,16 @@ class RestoredBrokerTest extends ConnectorTestBase {
                     "cleanup.policy", "compact",
                     "segment.ms", "100",
                     "min.cleanable.dirty.ratio", "0")));
+    // The first commit creates the topic of all groups' offsets, which the snapshot must know.
+    kafka.commitOffset("other-group", partition, new OffsetAndMetadata(0));
     kafka.createSnapshot();
     writeRecords("compacted", List.of("quiet", "busy"), "lost".getBytes(UTF_8));
     runSourceToEnd(partition, "--stream=" + route);
-    compactBusyKey(partition);
-    runSourceToEnd(partition, "--stream=" + route);
+    // At the second restart, the checksum of "quiet" is from a writer before the last.
+    for (int restart = 0; restart < 2; restart++) {
+      compactBusyKey(partition);
+      runSourceToEnd(partition, "--stream=" + route);
+    }
     long committedOffset = kafka.fetchCommittedOffset("compacted", partition);
 
     kafka.restoreSnapshot("compacted");

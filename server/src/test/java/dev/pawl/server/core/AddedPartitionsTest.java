@@ -104,9 +104,8 @@ class AddedPartitionsTest {
     cluster.waitUntilHealthy();
     cluster.events.runFor(2_000); // Until the controller has its first report.
     cluster.callCatalog(new AddPartitions(3));
-    int leaderId = cluster.waitUntilHealthy().leaderIdsByGroup().get(3);
     // Kafka sources would take any other epoch for a loss.
-    assertThat(cluster.callPartition(leaderId, 3, new GetHistoryEpoch()).epoch()).isZero();
+    assertThat(fetchHistoryEpoch(3)).isZero();
 
     cluster.kill(2);
     cluster.getDisk(2).restore(diskWithLostPartition);
@@ -118,6 +117,35 @@ class AddedPartitionsTest {
         cluster.getReplicaStatuses().stream().filter(status -> status.groupId() == 3).toList();
     assertThat(replicas).hasSize(3).allMatch(status -> status.getHistoryEpoch() > 0);
     assertThat(cluster.callNode(1, new GetRouting()).getPartitionCount()).isEqualTo(3);
+  }
+
+  @Test
+  void addedPartitionReportsAHistoryEpochOnlyAfterItsOwnLoss() {
+    loseAddedPartition();
+    cluster.start(2);
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(2_000); // Until the controller has its first report.
+    long earlierHistoryId = sumHistoryEpochs();
+
+    cluster.callCatalog(new AddPartitions(3));
+
+    assertThat(sumHistoryEpochs()).isEqualTo(earlierHistoryId);
+    IntStream.of(1, 2).forEach(cluster::wipe);
+    IntStream.of(1, 2).forEach(cluster::start);
+    cluster.events.runFor(5_000);
+    cluster.callNode(3, new ProceedWithout(List.of(1, 2), true));
+    assertThat(fetchHistoryEpoch(3)).isPositive();
+  }
+
+  private long sumHistoryEpochs() {
+    return IntStream.rangeClosed(1, cluster.waitUntilHealthy().getPartitionCount())
+        .mapToLong(this::fetchHistoryEpoch)
+        .sum();
+  }
+
+  private long fetchHistoryEpoch(int partition) {
+    int leaderId = cluster.waitUntilHealthy().leaderIdsByGroup().get(partition);
+    return cluster.callPartition(leaderId, partition, new GetHistoryEpoch()).epoch();
   }
 
   /** Leaves node 2 stopped, and returns its disk, the only one that has partition 3. */
