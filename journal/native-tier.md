@@ -35,7 +35,7 @@ Java's whole part in a script's callback is about 3%. `NativeCodeTest` runs ever
 **Images** are cached off the heap by the blocks that callbacks have touched, and Java copies the rest. So a script runs as machine code from its first callback, and 3,000 of them take 81 MiB.
 
 **Slices and shares count time.** A slice of 125,000 fuel would suspend a realistic script five times, and a tenant's share of a turn was less than one such callback. Multiplying both by ten would let code that gains nothing, such as chains of divisions or cache
-misses, hold the loop ten times longer. So a native slice is extended until it has lasted as long as an interpreted one, and the scheduler is told the elapsed time in fuel. The default `fuel-per-second` rose tenfold, because one tenant could now reach it with 40% of a loop.
+misses, hold the loop ten times longer. So a native slice is extended until it has lasted 0.6 ms, which is between a usual and the slowest interpreted one, and the scheduler is told the elapsed time in fuel. The default `fuel-per-second` rose tenfold, because one tenant could now reach it with 40% of a loop.
 Counting the quota in time would have spared that change, but a quota would then depend on the node's tier.
 
 **A crash** is attributed through `xmm15`, which holds the module's id while a guest runs and appears in the JVM's fatal error log. A mapped file with each loop's current module cannot tell a crash from `kill -9`, after which the busiest modules would be interpreted.
@@ -66,6 +66,8 @@ time. The third script engine did not have its fast paths yet.
 | 3,000 of `script` | 42, 47, 58 | 5.7, 6.3, 7.9 | 7.4 | 0 |
 | 3,000 of `json` | 40, 48, 111 | 11.1, 12.9, 13.6 | 3.7 | 2.1% of each module's first 120 |
 
+With the third engine's fast paths, 240 scripts take 41, 43 and 46 µs, and those that were never profiled 61, 65 and 70.
+
 A binary's fallbacks are a cost of warming up: 16 for each further compilation, of which there are at most seven. The rows for binaries include them. One Rust module alone, with warm caches, took 13 µs.
 
 | Change, by itself | Result |
@@ -73,6 +75,8 @@ A binary's fallbacks are a cost of warming up: 16 for each further compilation, 
 | Prefetch instructions for the hot code and the image, against none | 1.06 for scripts, 1.13 for Rust |
 | Loads instead of those instructions, most of which the processor dropped | A further 1.11 and 1.04. Kept |
 | Storing an image's blocks in the order of first touch, and prefetching 3 or 8 ahead in the stub | 0.99 and 1.00. Not kept |
+| A branch instead of a conditional move for a NaN result | 0.99. Not kept |
+| A native slice of 0.6 ms instead of 0.2, and 0.4 ms for a message's modules together | One overloaded loop applied 303,000 and 259,000 messages in about 25 s, against 266,000 and 248,000, with half as many retries. Two pairs only. Kept |
 | Compiling again after 2 fallbacks | 4.6 compilations per Rust module in 450 callbacks, against 3.1 in 750 with 16. Each takes 4 to 25 ms with the verifier, depending on how warm the JVM is |
 
 Not built: prefetching the next message's module, and grouping a turn by tenant. They are the likely reason why `json` misses the prototype's 7.4 µs.
@@ -87,6 +91,9 @@ Node takes 37 µs for similar scripts, so what is left is mostly fewer words, wh
 | `script`, 600,000/s | 23.5 µs of server CPU per message, p99 49 ms |
 | `json`, 600,000/s | 24.3 µs, but one of two windows had a p99 of 2 s, while the compiler still took a tenth of the CPU. That led to the 16 fallbacks above |
 | `tenants`, profiled rules, 150,000/s | Overloaded, with 73,000/s acknowledged. This was before the engine's fast paths, and the cause was not found |
+
+A later profile of one overloaded loop with the fast paths showed about 125 µs per message: 52% machine code, 10% the interpreter for binaries that were still warming up, and a flat rest. It had no demotions and no rewound executions, which was the first guess.
+A kill of one of three nodes under `tenants` verified. The time to recover with 3,000 modules was not measured.
 
 ## How the tests were seen to fail
 
