@@ -38,7 +38,7 @@ Recorded inputs, in groups of one entry. Each cell has the fraction that remains
 | 16 | 0.42; 1.2 | 0.42; 2.8 | 0.33; 1.7 | 0.25; 2.1 |
 | 64 | 0.35; 1.1 | 0.35; 2.6 | 0.26; 1.5 | 0.20; 1.6 |
 
-Level 1 halves the inputs from two messages per entry on. Incompressible inputs are tried in one entry of 257.
+Level 1 halves the inputs from two messages per entry on. Incompressible inputs are tried in one entry of 257; `fleet` and `zipf` were not timed for this change.
 
 - Every replica measures each entry by tenant as it writes it, which would have meant decompressing it three times. So a compressed entry carries those sizes.
 - A replay reads the whole history of a partition, so it decompresses only the entries that have its key.
@@ -53,6 +53,9 @@ We overlooked that tests filled the history with one repeated character. Two fai
 
 A guest that writes back 64 KiB with 32 changed bytes paid for an XOR, a scan and a clearing of all of it: 13% of a profile with 400 µs per message, or about 50 µs. `StagedBytes` now skips equal bytes with `Arrays.mismatch`,
 which is 0.5% of a profile with 480 µs. The delta is the same, byte for byte, as replay requires. Nearly all the rest was turns and commits at 5,000 messages/s, which is the [intake tick's](../docs/architecture.md#threads) subject.
+
+Alternating on 6 CPUs, that load took 185, 183 and 189 µs against 0.2.0's 414, 479 and 419. Most of that gain is the intake tick's, which raised the median latency from 2 to 10 ms.
+On 2 CPUs at 3,000/s, before the JIT had finished, there was no clear gain: 399, 445 and 393 against 445, 394 and 430.
 
 ## Checks
 

@@ -23,6 +23,9 @@ Each run has three nodes on 6 CPUs of a busy machine, 200,000 keys, 200,000 mess
 We expected blocks alone to suffice. They did not: at 177 charged bytes each, 1.3 s of outputs still filled the budget, and a consumer that has once fallen behind stays on the slow path.
 The loan and the ranges were not timed apart. In the third row's profile, appending takes 0.8 µs on all replicas together, and serving the reader 1.2 µs. The rest of the difference from the last row is turns that the consumer's reads cause, and bytes.
 
+Alternating without a profiler, the final build took **10.3, 9.7 and 8.0 µs**, with a p99 of 35 to 87 ms. 0.2.0 took 22.0, 22.5 and 22.9, and fell behind by 2 to 7 s each time.
+That load checks counts, not contents, and its payloads are all equal, so they compress unusually well. `pawl bench --workload emit` has random ones and checks every output, but was not timed. Nothing was timed on 32 cores.
+
 | Rejected, on paper | Why |
 |---|---|
 | One sequence of blocks for the partition | One dead letter or unconsumed stream would pin every block |
