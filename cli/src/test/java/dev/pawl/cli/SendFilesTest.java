@@ -20,11 +20,13 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that grow, are compressed or have several messages on a line, sent under a source. */
+@Tag("slow")
 class SendFilesTest extends ClientCommandsTestBase {
   private static final String FIRST_ROWS = "id,lat,lon\nvan-1,50.10,8.68\n";
   private static final String FIRST_PAYLOAD =

@@ -29,8 +29,10 @@ import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 
 /** Outputs, dead letters and timers that are mostly in the store. */
+@Tag("slow")
 class StoredQueuesTest {
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
 

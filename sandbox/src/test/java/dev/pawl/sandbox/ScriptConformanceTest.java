@@ -10,12 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Compares scripts' results with Node's. {@code -Dpawl.differential.scale=N} multiplies the seeds.
  */
+@Tag("slow")
 class ScriptConformanceTest {
   private static final String NODE_MAIN =
       """

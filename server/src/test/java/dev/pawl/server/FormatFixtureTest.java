@@ -49,6 +49,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the stored data directory of each supported format, and reads all of it as a client. */
 @Timeout(300)
+@Tag("slow")
 class FormatFixtureTest {
   /** Version 2 appends "+v2" when it first meets an instance of version 1. */
   private static final Map<String, String> STATES_BY_KEY =

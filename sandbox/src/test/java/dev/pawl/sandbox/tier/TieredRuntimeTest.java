@@ -15,6 +15,7 @@ import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.runner.NativePlatform;
 import dev.pawl.sandbox.runner.NativeRunner;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -162,6 +163,19 @@ class TieredRuntimeTest {
     assertThat(runtime.getCount(TierEvent.FALLBACKS) - fallbackCount).isBetween(95L, 105L);
     assertThat(runCallbacks(other, 0, 10)).isEqualTo(10);
     assertThat(runCallbacks(module, 0, 100)).isGreaterThan(90);
+  }
+
+  @Test
+  @ExpectedFailure(value = "shared-binary-demotion", message = "native callbacks")
+  void fallbacksOfASharedBinaryDoNotDemoteItsFirstTenant() throws Exception {
+    GuestModule shared = activate(TENANT_ID);
+    runtime.activate(shared, TENANT_ID + 1, "shared");
+    GuestModule own = activate(TENANT_ID);
+    runCallbacks(shared, 0, 20);
+    runCallbacks(own, 0, 20);
+    runCallbacks(shared, -1, 2_000);
+
+    assertThat(runCallbacks(own, 0, 10)).as("native callbacks").isEqualTo(10);
   }
 
   @Test

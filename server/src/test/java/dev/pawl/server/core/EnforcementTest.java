@@ -40,11 +40,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a successful change means on nodes that are cut off, dead or restarting. */
+@Tag("slow")
 class EnforcementTest {
   private static final int PARTITION_COUNT = 14;
 

@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class AdministrationApiTest extends HttpTestBase {
   @Test
   void patchChangesOnlyTheNamedQuotasOrNone() throws Exception {

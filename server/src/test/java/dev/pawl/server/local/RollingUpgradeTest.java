@@ -13,11 +13,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Takes three real node processes from cluster version 1 to 3, under load. */
 @Timeout(300)
+@Tag("slow")
 class RollingUpgradeTest {
   private static final String SETTING = "max-cluster-version";
 

@@ -37,10 +37,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class ClientConnectionTest {
   private static final byte[] REQUEST = Frames.encodeCall(2, Frames.NO_GROUP, new GetRouting());
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
