@@ -19,6 +19,8 @@ final class IntakeTick {
   /** Frames that arrive this soon after a burst's first belong to that burst. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final double AVERAGING_SECONDS = 0.2;
   private static final double MIN_LOAD = 1.0 / 3;
 
@@ -78,7 +80,8 @@ final class IntakeTick {
 
   /** Returns the first tick after {@code nowNanos}, or that time itself while the interval is 0. */
   long getNextTickNanos(long nowNanos) {
-    long interval = intervalNanos;
+    // Only batches update the interval, and reads must not wait once those have ended.
+    long interval = nowNanos - burstStartNanos.get() > IDLE_NANOS ? 0 : intervalNanos;
     long shiftedNanos = nowNanos + (long) (phase * interval);
     return interval == 0 ? nowNanos : nowNanos + interval - Math.floorMod(shiftedNanos, interval);
   }

@@ -26,6 +26,7 @@ class IntakeTickTest {
     assertThat(runOpenLoop(1_000, 60 * SECOND)).isGreaterThan(9.0 * MILLISECOND);
 
     nowNanos += SECOND;
+    assertThat(tick.getNextTickNanos(nowNanos)).as("the tick of a read").isEqualTo(nowNanos);
     assertThat(addBatch()).isZero();
   }
 

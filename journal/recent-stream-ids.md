@@ -1,0 +1,12 @@
+# Reads reuse a stream's id
+
+Each read of an instance first asked the catalog's leader for the stream's id, which costs a second round of confirmation, on one loop for the whole cluster.
+
+`StreamFinder.readStream` tries the id that the same token resolved within the last second. Ids are never reused, and a removal, or the creation of a namesake, succeeds only after every partition refuses the old id. A refusal
+causes a lookup, so errors stay the same. HTTP sends rely on the same rule.
+
+A cache without an age was rejected: a partition that has missed a removal with an unknown outcome would serve the old state for as long as it is cut off. One second is less than the 2 s after which that outcome is reported, and
+the age is checked after the answer too. A read that overlaps a removal may still see the old stream, for at most that second, even if another client's lookup has already missed it. Only reads use the cache; changes still ask.
+
+At 1,000 reads/s on 2 CPUs, in single runs, a read went from 943 to 448 µs of server CPU, and its p50 from 2.6 to 0.7 ms. That includes the count of tasks in [active partitions](active-partitions.md). [Repeated runs](light-load.md#results) gave
+0.61 of release 0.2.0 in Java, and 0.70 over HTTP. The rest is the partition's own confirmation. A stream that is read less than once a second gains nothing. `StreamFinderTest` covers a replaced, a removed and an expired stream.
