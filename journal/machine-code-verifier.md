@@ -98,4 +98,7 @@ stays sound, since the unmapped gaps are then still 504 bytes or more, and the n
 
 ## Not proved
 
-The amount of fuel: code may charge 1 for a path as long as its function. The decoder is trusted to give the processor's lengths and operands for the admitted encodings, which only the mutants test, on one processor model.
+The amount of fuel: code may charge 1 for a path as long as its function. A second review showed that a recursion descends with no charge or test, bounded only by the stack: 4.2 million instructions ran on a limit of 10 fuel. That needs a faulty
+compiler, and is open. Requiring a charge at each call would not close it, since the test comes only at the return.
+
+The decoder is trusted to give the processor's lengths and operands for the admitted encodings, which only the mutants test, on one processor model.

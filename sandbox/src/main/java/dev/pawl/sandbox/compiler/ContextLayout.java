@@ -38,7 +38,7 @@ public record ContextLayout(int globalCount, int argumentCount) {
    */
   private static final int MIN_ARGUMENT_COUNT = 13;
 
-  static ContextLayout of(CompiledModule module) {
+  public static ContextLayout of(CompiledModule module) {
     int argumentCount = MIN_ARGUMENT_COUNT;
     for (FunctionType type : module.types().functions()) {
       argumentCount =

@@ -59,10 +59,6 @@ public final class NativeCompiler {
     return getOffset(code.hasProfile() ? code.coldCode : code.hotTables);
   }
 
-  public ContextLayout getLayout() {
-    return code.layout;
-  }
-
   /**
    * Returns the indexes of the compiled functions, in the order of {@link
    * MachineCode#functionOffsets}. Ascending.

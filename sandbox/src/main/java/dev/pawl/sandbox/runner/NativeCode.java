@@ -23,9 +23,9 @@ public final class NativeCode extends Allocation {
   private long timerEntry;
   private long upgradeEntry;
 
-  private NativeCode(NativeCompiler compiled) {
+  private NativeCode(NativeCompiler compiled, ContextLayout layout) {
     super(Region.CODE, compiled.getSizeBytes());
-    layout = compiled.getLayout();
+    this.layout = layout;
     functions = compiled.listFunctions();
     // A stub loads from each cache line of this range, so it must be aligned and within the code.
     hotStart =
@@ -44,7 +44,7 @@ public final class NativeCode extends Allocation {
       CompiledModule module, Selection selection, CompilerBudget budget) {
     NativeCompiler compiled =
         NativeCompiler.compile(module, selection, budget, Stubs.getAddresses());
-    NativeCode code = new NativeCode(compiled);
+    NativeCode code = new NativeCode(compiled, ContextLayout.of(module));
     boolean isInstalled = false;
     try {
       code.install(compiled.link(code.getAddress()));
