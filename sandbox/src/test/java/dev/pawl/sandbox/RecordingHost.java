@@ -20,6 +20,10 @@ public final class RecordingHost implements RestartableHost {
   private final byte[] key = "bus-14".getBytes(UTF_8);
 
   public boolean isReplay;
+
+  /** It is part of the effects, like the route of a send. */
+  public long revision;
+
   private byte[] initialState = state;
   private int initialOutputCount;
   private int initialEventCount;
@@ -44,8 +48,13 @@ public final class RecordingHost implements RestartableHost {
   }
 
   @Override
+  public long getRevision() {
+    return revision;
+  }
+
+  @Override
   public long hashEffects() {
-    return Arrays.deepHashCode(new Object[] {state, outputs.toArray(), events});
+    return Arrays.deepHashCode(new Object[] {state, outputs.toArray(), events, revision});
   }
 
   @Override

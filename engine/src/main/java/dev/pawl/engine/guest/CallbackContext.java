@@ -267,6 +267,11 @@ public final class CallbackContext implements RestartableHost {
   }
 
   @Override
+  public long getRevision() {
+    return invocation.getRouter().getRevision();
+  }
+
+  @Override
   public long hashEffects() {
     CRC32C checksum = new CRC32C();
     for (StagedBytes staged : List.of(state, timers)) {

@@ -43,6 +43,11 @@ public final class ExecutionRouter implements Router {
   }
 
   @Override
+  public long getRevision() {
+    return directory.getRevision();
+  }
+
+  @Override
   public Route resolveRoute(String streamName, Slice key) {
     if (hopCount == IN_FULL_CYCLE) {
       throw new Trap(SendTraps.FULL_CYCLE);

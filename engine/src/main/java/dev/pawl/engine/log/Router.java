@@ -6,4 +6,9 @@ import dev.pawl.sandbox.api.Trap;
 public interface Router {
   /** Returns the route to a key of a stream of the callback's tenant, or throws a {@link Trap}. */
   Route resolveRoute(String streamName, Slice key);
+
+  /** Returns a number that changes whenever a route may have. */
+  default long getRevision() {
+    return 0;
+  }
 }

@@ -16,4 +16,9 @@ public interface RestartableHost extends GuestHost {
 
   /** Returns a hash of the current callback's effects. */
   long hashEffects();
+
+  /** Returns a number that changes whenever a host call may get another answer than before. */
+  default long getRevision() {
+    return 0;
+  }
 }

@@ -27,7 +27,7 @@ final class EdgeEmitter {
   private static final int UNDECIDED = Integer.MIN_VALUE;
 
   /** A path with calls tests the fuel about this often, since a recursion has no back edge. */
-  private static final int MAX_UNTESTED_WORDS = 1024;
+  private static final int MAX_UNTESTED_WORDS = 128;
 
   private final FunctionCode code;
   private final Assembler assembler;

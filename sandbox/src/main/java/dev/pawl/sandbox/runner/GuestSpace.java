@@ -54,8 +54,10 @@ final class GuestSpace {
       release();
       throw e;
     }
-    VirtualMemory.advise(context, HostContext.SIZE_BYTES, VirtualMemory.MADV_NOHUGEPAGE);
-    VirtualMemory.advise(memory, start + RESERVED_BYTES - memory, VirtualMemory.MADV_HUGEPAGE);
+    // A guest can read any page of the shadow, which must not allocate a huge one.
+    VirtualMemory.advise(start, RESERVED_BYTES, VirtualMemory.MADV_NOHUGEPAGE);
+    VirtualMemory.advise(memory, writableBytes, VirtualMemory.MADV_HUGEPAGE);
+    VirtualMemory.advise(shadowPages, writableBytes, VirtualMemory.MADV_HUGEPAGE);
 
     put(HostContext.SHADOW, shadow);
     put(HostContext.MODULE_TAG + Long.BYTES, CrashReports.MARKER);

@@ -66,6 +66,7 @@ final class TieredExecutor implements GuestExecutor {
   private long fuelLimit;
   private boolean isCompared;
   private boolean hasDiffered;
+  private long hostRevision;
   private long nativeEffectsHash;
   private long nativeFuel;
 
@@ -123,6 +124,7 @@ final class TieredExecutor implements GuestExecutor {
     isCompared = callbacksUntilComparison < 0;
     if (isCompared) {
       callbacksUntilComparison = random.nextInt(2 * CALLBACKS_PER_COMPARISON);
+      hostRevision = requireNonNull(restartable).getRevision();
     }
     return startNative(active, sliceFuel);
   }
@@ -269,8 +271,13 @@ final class TieredExecutor implements GuestExecutor {
         && requireNonNull(host).hashEffects() == nativeEffectsHash) {
       return true;
     }
+    if (requireNonNull(host).getRevision() != hostRevision) {
+      // The runs may have had different answers, as when the stream of a send was removed.
+      return true;
+    }
     if (!hasDiffered) {
-      // The host itself may have changed between slices, as when the stream of a send is removed.
+      // A false alarm would retire a script engine for all tenants, so a second run must confirm
+      // it.
       hasDiffered = true;
       earlierElapsedFuel = getElapsedFuel();
       requireNonNull(host).restartCallback();

@@ -247,6 +247,46 @@ class TieredRuntimeTest {
   }
 
   @Test
+  void hostThatChangesBetweenSlicesRetiresNoCode() throws Exception {
+    GuestModule module = activate(TENANT_ID);
+    runCallbacks(module, 0, 40);
+    clockStepNanos = 1_000_000;
+    long comparisonCount = runtime.getCount(TierEvent.COMPARISONS);
+    while (runtime.getCount(TierEvent.COMPARISONS) < comparisonCount + 2) {
+      RecordingHost host = new RecordingHost();
+      boolean hasEnded = executor.start(module, Callback.TIMER, 0, FUEL_LIMIT, 1_000, host);
+      assertThat(hasEnded).isFalse();
+      while (!hasEnded) {
+        host.revision++;
+        hasEnded = executor.resume(1_000);
+      }
+    }
+
+    assertThat(runtime.getCount(TierEvent.DIFFERENCES)).isZero();
+  }
+
+  @Test
+  void recursionOfLongFunctionsIsSuspendedNearTheEndOfItsSlice() throws Exception {
+    String fields =
+        "(global $x (mut f64) (f64.const 3))"
+            + "(func $f (export \"on_timer\") (param $depth i32) (local $v f64)"
+            + "(local.set $v (global.get $x))"
+            + "(local.set $v (f64.div (local.get $v) (f64.const 1.0000001)))".repeat(500)
+            + "(global.set $x (local.get $v))"
+            + "(if (local.get $depth)"
+            + "  (then (call $f (i32.sub (local.get $depth) (i32.const 1))))"
+            + "  (else (call $emit (i32.const 0) (i32.const 1)))))";
+    GuestModule module = activate(TENANT_ID, Guests.compile(1, fields, ""));
+    assertThat(runCallbacks(module, 3, 40)).isPositive();
+    clockStepNanos = 1_000_000;
+    RecordingHost host = new RecordingHost();
+
+    assertThat(executor.start(module, Callback.TIMER, 800, 2_000_000, 125_000, host)).isFalse();
+
+    assertThat(host.outputs).as("outputs at the bottom of the recursion").isEmpty();
+  }
+
+  @Test
   void suspendedCallbackKeepsCodeThatIsFreedMeanwhile() throws Exception {
     GuestModule module = activate(TENANT_ID);
     GuestModule other = activate(TENANT_ID);
