@@ -41,3 +41,8 @@ A new cluster's leaders were planned on the catalog's loop, in quadratic time. I
 | 1,000; 4,096 | 0.69 | 1.05 |
 
 With hundreds of nodes, the time is in the choice of replicas, which did not change and still runs on that loop.
+
+## A node that has not caught up
+
+A wiped node that was still copying the catalog served a routing table from before the addition, so a valid cursor was refused as having too many partitions. Clients must still get a table while the catalog has no leader.
+So only a caller that needs every partition asks for a copy that has caught up, and retries until a node has one.

@@ -37,7 +37,7 @@ record ClientAccess(PawlClient client) implements ClusterAccess {
 
   @Override
   public int getPartitionCount() {
-    return client.refreshRouting().getPartitionCount();
+    return client.fetchPartitionCount();
   }
 
   @Override

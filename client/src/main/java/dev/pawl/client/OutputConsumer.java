@@ -203,14 +203,11 @@ public final class OutputConsumer implements AutoCloseable {
     int[] cursorPartitions = cursor == null ? new int[0] : cursor.streamPartitions().toArray();
     int neededCount =
         Math.max(options.shard().count(), Arrays.stream(cursorPartitions).max().orElse(0));
-    if (neededCount > client.getRouting().getPartitionCount()) {
-      client.refreshRouting();
-    } else if (cursor == null && readsAllStreams()) {
-      // Its first cursor would be before the committed outputs of a partition that it does not
-      // know.
-      client.tryRefreshRouting();
-    }
     int partitionCount = client.getRouting().getPartitionCount();
+    // A first cursor would be before the committed outputs of a partition that it does not know.
+    if (neededCount > partitionCount || (cursor == null && readsAllStreams())) {
+      partitionCount = client.fetchPartitionCount();
+    }
     options.shard().requireCountWithin(partitionCount);
     SliceMap slices =
         readsAllStreams()

@@ -208,7 +208,12 @@ public final class PawlClient implements AutoCloseable {
 
   /** Fetches the routing table now. The client also does so by itself when requests fail. */
   public Routing refreshRouting() {
-    return await(streamResolver.fetchTable());
+    return await(streamResolver.fetchTable(/* needsEveryPartition= */ false));
+  }
+
+  /** Like {@link #refreshRouting}, from a node that has caught up. Returns the partition count. */
+  public int fetchPartitionCount() {
+    return await(streamResolver.fetchTable(/* needsEveryPartition= */ true)).getPartitionCount();
   }
 
   /**
@@ -457,11 +462,6 @@ public final class PawlClient implements AutoCloseable {
       }
       return await(callAnyNode(new GetRouting(), extendTimeout(REFRESH_TIMEOUT)));
     }
-  }
-
-  /** Like {@link #refreshRouting}, but keeps the present table if no node answers soon. */
-  void tryRefreshRouting() {
-    await(fetchRouting().handle((table, error) -> error == null));
   }
 
   private CompletableFuture<?> fetchRouting() {

@@ -60,11 +60,20 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
       effect = NONE)
   record Ping() implements NodeRequest<Done> {}
 
-  /** Fails with {@link ErrorCode#NOT_INITIALIZED} until the node has a catalog. */
+  /**
+   * Fails with {@link ErrorCode#NOT_INITIALIZED} until the node has a catalog.
+   *
+   * @param needsEveryPartition whether to fail with {@link ErrorCode#UNAVAILABLE} while the node's
+   *     copy of the catalog may predate added partitions
+   */
   @Operation(
       roles = {SEND, READ},
       effect = NONE)
-  record GetRouting() implements NodeRequest<Routing> {}
+  record GetRouting(boolean needsEveryPartition) implements NodeRequest<Routing> {
+    public GetRouting() {
+      this(false);
+    }
+  }
 
   /**
    * Finds a stream's id while the catalog has no leader. The answer may be stale, so clients ask

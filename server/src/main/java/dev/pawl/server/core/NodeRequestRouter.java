@@ -125,9 +125,13 @@ final class NodeRequestRouter {
     switch (request) {
       case Hello _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "the connection is already open");
       case Ping _ -> responder.reply(new Done());
-      case GetRouting _ -> {
+      case GetRouting(boolean needsEveryPartition) -> {
         identities.requireRegisteredAddress();
-        responder.reply(identities.createRouting(catalogCopy.getInitializedCatalog()));
+        if (needsEveryPartition && !catalogCopy.isTrusted()) {
+          responder.fail(ErrorCode.UNAVAILABLE, "this node has not caught up with the catalog");
+        } else {
+          responder.reply(identities.createRouting(catalogCopy.getInitializedCatalog()));
+        }
       }
       case ProposeNodeAddress proposal ->
           runIfTokenIsCurrent(responder, () -> responder.reply(addressProposals.propose(proposal)));

@@ -71,6 +71,31 @@ class AddedPartitionsTest {
   }
 
   @Test
+  void nodeWithAnOldCatalogGivesNoPartitionCountUntilItHasCaughtUp() {
+    createCluster(3, ClusterFeature.SLICES.getVersion());
+    cluster.events.runFor(60_000); // Until the catalog is flushed.
+    cluster.kill(3);
+    SimulatedDisk.Copy earlierDisk = cluster.getDisk(3).copy();
+    cluster.start(3);
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(2_000);
+    cluster.callCatalog(new AddPartitions(4));
+    cluster.kill(3);
+    cluster.getDisk(3).restore(earlierDisk);
+    cluster.isolate(List.of(3));
+    cluster.start(3);
+    cluster.events.runFor(1_000);
+
+    assertThat(cluster.callNode(3, new GetRouting()).getPartitionCount()).isEqualTo(2);
+    assertFails(
+        ErrorCode.UNAVAILABLE, "not caught up", () -> cluster.callNode(3, new GetRouting(true)));
+
+    cluster.heal();
+    cluster.waitUntilHealthy();
+    assertThat(cluster.callNode(3, new GetRouting(true)).getPartitionCount()).isEqualTo(4);
+  }
+
+  @Test
   void refusesWhatItCannotDo() {
     createCluster(3, ClusterFeature.SLICES.getVersion());
     for (int count : List.of(1, InitCluster.MAX_PARTITION_COUNT + 1)) {

@@ -75,7 +75,7 @@ public final class CursorCommitter {
   /** Commits a cursor of any consumer. One of an earlier subscription of this name is refused. */
   public void commitForeignCursor(Cursor cursor) {
     if (cursor.streamPartitions().max().orElse(0) > client.getRouting().getPartitionCount()) {
-      client.refreshRouting();
+      client.fetchPartitionCount();
     }
     int readId = bindSubscription(cursor.decodeSubscriptionId(subscription));
     try {

@@ -66,7 +66,7 @@ public record StreamResolver(PawlClient client, Router router) {
   /** Returns a stream's partitions by slice or, for all streams, every present partition. */
   public CompletableFuture<List<Integer>> fetchPartitions(int streamId) {
     return streamId == PartitionRequest.ALL_STREAMS
-        ? fetchTable()
+        ? fetchTable(/* needsEveryPartition= */ true)
             .thenApply(
                 table -> SliceMap.ofAllPartitions(table.getPartitionCount()).listPartitions())
         : fetchRouting(streamId).thenApply(routing -> routing.slices().listPartitions());
@@ -94,7 +94,7 @@ public record StreamResolver(PawlClient client, Router router) {
   private CompletableFuture<?> requireTable(Predicate<Routing> isSufficient) {
     return isSufficient.test(router.getRouting())
         ? CompletableFuture.allOf()
-        : fetchTable()
+        : fetchTable(/* needsEveryPartition= */ false)
             .thenAccept(
                 table -> {
                   if (!isSufficient.test(table)) {
@@ -105,9 +105,9 @@ public record StreamResolver(PawlClient client, Router router) {
                 });
   }
 
-  public CompletableFuture<Routing> fetchTable() {
+  public CompletableFuture<Routing> fetchTable(boolean needsEveryPartition) {
     return client
-        .callAnyNode(new GetRouting())
+        .callAnyNode(new GetRouting(needsEveryPartition))
         .thenApply(
             table -> {
               router.updateRouting(table);
