@@ -234,7 +234,8 @@ class SinkRecoveryTest extends ConnectorTestBase {
     createPartition("restored");
     copyOutput(route, "first");
     Output output = emitOutput(route, "committed");
-    String originalId = Output.formatId(output.partition(), 1);
+    // Sequences start at 1, so the first output has another id, also in the same partition.
+    String originalId = Output.formatId(output.partition(), 0);
     Output restored =
         new Output(
             output.partition(),
