@@ -66,3 +66,29 @@ A trial does not print which limit it missed, so the cause in run 3 at 80,000/s 
 - A message has 1.3 callbacks, which take [about 40 to 65 µs each](native-tier.md#measurements) on one thread with 240 scripts. That explains less than half of 189 µs. These runs were not profiled, so the rest is not attributed.
 - At 150,000/s the p99 is seconds, while the p50 stays under 61 ms and the nodes' own p99 under 263 ms. So a small share of the messages waited outside the nodes' timed stages.
   Backpressure on a few partitions, or retries at the largest tenant's [fuel quota](tenants-workload.md#the-default-fuel-quota), would both look like that. Neither was checked.
+
+## Beside workerd
+
+Build ab80372d on the same kind of VM, with 400 tenants: `bin/compare-workerd --rounds 1 --keys 8000 --pawl-rate 50000 --warm-up 30s --duration 15s --json`. All runs were verified, and Pawl met its limits.
+
+| Run | Pawl µs | Pawl p99, ms | workerd µs | workerd messages/s | Ratio | Steal time |
+|---|---|---|---|---|---|---|
+| 1 | 172 | 41 | 385 | 14,142 | 2.24 | 2.4% |
+| 2 | 190 | 41 | 443 | 11,923 | 2.34 | 1.3% |
+| 3 | 159 | 38 | 428 | 12,487 | 2.69 | 0.3% |
+
+workerd was cheaper than in [the first measurements](tenants-workload.md), so those do not serve for the ratio. In the runs between these, 0.2.0 took 4,967 µs (overloaded, with 20.7% steal time), 3,918 and 3,966 µs at 3,000/s.
+
+## `json`
+
+Build ab80372d: `pawl bench --workload json --keys 500000 --duration 10s --json --trial-rates 400000,600000,600000,800000 --rate 1000000 --warm-up 2s`. The runs alternated with 0.2.0, which took 93.8, 91.9 and 91.7 µs at 150,000/s.
+
+| Offered per second | Server µs | p99, ms | Runs within the limits |
+|---|---|---|---|
+| 400,000, just after the preload | Overloaded | **8,208, 6,021, 5,939** | 0 |
+| 600,000 | 20.9, 21.1, 20.2 | 42, 41, 41 | 3 |
+| 600,000 again | 20.0, 20.2, 19.0 | 42, 41, 41 | 3 |
+| 800,000 | 18.3, 19.6, 18.3 | 42, 44, 43 | 3 |
+| 1,000,000, all acknowledged | 18.5, 19.2, 18.4 | 47, 51, 49 | **0** |
+
+The first 13 to 15 s were overloaded, probably while 3,000 binaries were compiled. So the goal of meeting the limits within 10 s of a restart is in doubt; no restart was measured.

@@ -25,3 +25,7 @@ A seed took 1.3 to 2.7 s of CPU on a loaded machine, compilation included. The r
 That wait is deliberate, and is part of D4, but the list of exceptions lacked it. `AvailabilityRules` now excuses it, if fewer than five members with a catalog run. Both seeds pass with that rule at their commit, e3b29caf.
 
 **A wrong setting.** The first runs used the parallel collector together with the launcher's `MaxGCPauseMillis=20`. It shrank the young generation until two thirds of the time went to collections.
+
+## With blobs and slices
+
+Build ebce30a9 had no violation in 500 default seeds from 9100001, 2,000 from 9600001, 200 `--data-loss` from 9200001, 150 `--pipeline` from 9300001, 150 `--backup` from 9400001 and 80 `--rollout` from 9500001.
