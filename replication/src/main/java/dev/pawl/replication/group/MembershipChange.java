@@ -162,7 +162,8 @@ final class MembershipChange {
     List<Integer> newVoters = subtract(target.voters(), current.voters());
     List<Integer> learners =
         subtract(target.getAllMembers(), concat(current.voters(), current.demoted()));
-    if (!learners.equals(current.learners())) {
+    // A learner that joined at the target's version ignores a leader with an earlier one.
+    if (!learners.equals(current.learners()) || current.version() < target.version()) {
       return new Membership(
           current.voters(), List.of(), current.demoted(), learners, target.version());
     }

@@ -111,6 +111,23 @@ class MembershipChangeTest {
     cluster.healAndConverge(getNodes(1, 2, 5));
   }
 
+  /** The leader misses version 2, which cancels the move, so its learners never change. */
+  @Test
+  void learnerThatDeletedItsReplicaAndJoinedAgainBecomesAVoter() {
+    TestNode learner = cluster.getNode(4);
+    cluster.network.isolate(learner);
+    cluster.startMove(getNodes(1, 2, 4), 1);
+    cluster.runFor(1_000);
+    learner.getHost().removeGroup(GROUP);
+    cluster.runFor(1_000);
+
+    cluster.startMove(getNodes(1, 2, 4), 3);
+    cluster.network.heal();
+
+    cluster.move(getNodes(1, 2, 4), 3);
+    cluster.healAndConverge(getNodes(1, 2, 4));
+  }
+
   @Test
   void outdatedTargetDoesNotUndoAMove() {
     cluster.move(getNodes(1, 2, 4), 2);
