@@ -10,20 +10,21 @@ import org.jspecify.annotations.Nullable;
  * SliceMap} maps the hash to a partition. Partitions are numbered from 1, and each is the
  * replication group with that id.
  *
- * @param originalPartitionCount that with which the cluster was formed
+ * @param partitionCount that with which the cluster was formed; {@link Routing#getPartitionCount}
+ *     includes added partitions
  * @param origins of the restored streams, which have other hash keys, by ascending id
  */
 public record Partitioner(
-    long hashKey0, long hashKey1, int originalPartitionCount, List<StreamOrigin> origins) {
+    long hashKey0, long hashKey1, int partitionCount, List<StreamOrigin> origins) {
   private static final int FINALIZATION_ROUNDS = 3;
 
   /** Creates a partitioner that knows no restored stream. */
-  public Partitioner(long hashKey0, long hashKey1, int originalPartitionCount) {
-    this(hashKey0, hashKey1, originalPartitionCount, List.of());
+  public Partitioner(long hashKey0, long hashKey1, int partitionCount) {
+    this(hashKey0, hashKey1, partitionCount, List.of());
   }
 
   public Partitioner withOrigins(List<StreamOrigin> newOrigins) {
-    return new Partitioner(hashKey0, hashKey1, originalPartitionCount, newOrigins);
+    return new Partitioner(hashKey0, hashKey1, partitionCount, newOrigins);
   }
 
   /** Returns null unless the stream was restored. */
@@ -44,12 +45,20 @@ public record Partitioner(
 
   /** Returns the slices of each stream that stores no map. */
   public SliceMap getOriginalSlices() {
-    return SliceMap.ofAllPartitions(originalPartitionCount);
+    return SliceMap.ofAllPartitions(partitionCount);
   }
 
   public SliceMap getSlices(StreamDefinition stream) {
     SliceMap stored = stream.storedSlices();
     return stored == null ? getOriginalSlices() : stored;
+  }
+
+  /**
+   * Returns the partition of {@code key} in a stream that has {@link #getOriginalSlices}. {@code
+   * StreamRouting} routes the keys of any stream.
+   */
+  public int getPartition(int streamId, byte[] key) {
+    return getOriginalSlices().getPartition(computeKeyHash(streamId, key, 0, key.length));
   }
 
   public long computeKeyHash(int streamId, byte[] key, int offset, int length) {

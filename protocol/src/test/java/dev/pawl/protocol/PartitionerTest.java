@@ -20,7 +20,11 @@ class PartitionerTest {
     Partitioner partitioner = new Partitioner(1, 2, 10);
     int[] counts = new int[11];
     for (int key = 0; key < 100_000; key++) {
-      counts[StreamRouting.ofOriginalSlices(partitioner, 1).getPartition(Integer.toString(key))]++;
+      byte[] keyBytes = Integer.toString(key).getBytes(UTF_8);
+      int partition = partitioner.getPartition(1, keyBytes);
+      assertThat(StreamRouting.ofOriginalSlices(partitioner, 1).getPartition(keyBytes))
+          .isEqualTo(partition);
+      counts[partition]++;
     }
     assertThat(Arrays.stream(counts, 1, 11)).allMatch(count -> Math.abs(count - 10_000) < 500);
   }

@@ -406,7 +406,7 @@ public final class Catalog implements Definitions {
 
   @Override
   public int getPartitionCount() {
-    return Math.max(partitioner.originalPartitionCount(), assignments.size() - 1);
+    return Math.max(partitioner.partitionCount(), assignments.size() - 1);
   }
 
   /** Returns a new set of all partitions. */
@@ -441,7 +441,7 @@ public final class Catalog implements Definitions {
   public @Nullable SliceMap planSlices(int sliceCount) {
     int partitionCount = getPartitionCount();
     if (sliceCount == partitionCount) {
-      return sliceCount == partitioner.originalPartitionCount()
+      return sliceCount == partitioner.partitionCount()
           ? null
           : SliceMap.ofAllPartitions(sliceCount);
     } else if (sliceCount < 1 || sliceCount > partitionCount) {

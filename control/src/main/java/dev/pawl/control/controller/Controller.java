@@ -127,7 +127,7 @@ public final class Controller {
     List<List<Integer>> layout =
         LeaderPlanner.planNewCluster(
             identity.nodes().stream().map(Candidate::ofAvailable).toList(),
-            genesis.partitioner().originalPartitionCount(),
+            genesis.partitioner().partitionCount(),
             identity.loopCount());
     for (int index = 0; index < layout.size(); index++) {
       transaction.put(Assignment.ofNewPartition(index + 1, version, layout.get(index), 0));

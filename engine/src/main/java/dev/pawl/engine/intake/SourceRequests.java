@@ -153,7 +153,7 @@ final class SourceRequests {
   private long getHistoryEpoch() {
     Definitions definitions = directory.getDefinitions();
     // Kafka sources sum these, and must not take an added partition for a loss.
-    boolean isOriginal = partitionId <= definitions.getPartitioner().originalPartitionCount();
+    boolean isOriginal = partitionId <= definitions.getPartitioner().partitionCount();
     return replica.getHistoryEpoch()
         + (isOriginal
             ? definitions.getRestoreEpoch()
