@@ -227,7 +227,7 @@ partition leader waits until its catalog is as new as the revision in its log, a
 
 240 stays the default. It divides evenly among 3, 4, 5, 6, 8, 10, 12, 15, 20, 30 and 60 nodes. On sixty, each node leads 4 partitions on its 3 partition
 loops, and at 5,000,000 messages/s the loops of 59 nodes used 0.63 to 0.93 cores, so the load was even. No other count was measured on sixty machines.
-Twice as many would halve the batches of every smaller cluster. [Operations](../docs/operations.md#partition-count) has the rule for larger ones.
+Twice as many would halve the batches of every smaller cluster. [Operations](../docs/sizing.md#partitions) has the rule for larger ones.
 
 ## What breaks first at 1,000 nodes
 
