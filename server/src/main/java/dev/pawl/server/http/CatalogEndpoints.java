@@ -1,5 +1,12 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.ResponseMemory.CATALOG_BYTES;
+import static dev.pawl.server.http.ResponseMemory.OBJECT_BYTES;
+import static dev.pawl.server.http.ResponseMemory.PAGE_BYTES;
+import static dev.pawl.server.http.Route.Input.BODY;
+import static dev.pawl.server.http.Route.MODULE;
+import static dev.pawl.server.http.Route.STREAM;
+import static dev.pawl.server.http.Route.TENANT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,10 +17,13 @@ import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -24,6 +34,130 @@ import java.util.List;
 /** Reads and changes tenants, tokens and modules. */
 final class CatalogEndpoints {
   private CatalogEndpoints() {}
+
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of(
+                "POST",
+                "/v1/change-ids",
+                binder.bindAdmin(
+                    (exchange, admin) -> {
+                      requireTargetChecks(binder);
+                      return createChangeId(exchange, admin);
+                    }))
+            .allowRepeat(),
+        Route.of(
+            "GET", "/v1/tenants", binder.bindAdmin(CatalogEndpoints::listTenants, CATALOG_BYTES)),
+        Route.of("GET", TENANT, binder.bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
+        Route.of("PUT", TENANT, binder.bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
+        Route.of("DELETE", TENANT, binder.bindAdmin(CatalogEndpoints::removeTenant), "change_id"),
+        Route.of(
+            "POST",
+            TENANT + "/accept-loss",
+            binder.bindAdmin(CatalogEndpoints::acceptLoss),
+            "change_id"),
+        Route.of(
+            "POST",
+            TENANT + "/tokens",
+            binder.bindAdmin(CatalogEndpoints::createToken),
+            "role",
+            "expires_in_seconds",
+            "change_id"),
+        Route.of("DELETE", "/v1/tokens/{id}", binder.bindAdmin(CatalogEndpoints::revokeToken))
+            .allowRepeat(),
+        Route.of(
+            "POST",
+            "/v1/tokens/{id}/resume",
+            binder.bindAdmin(CatalogEndpoints::resumeTokens),
+            "change_id"),
+        Route.of(
+            "POST",
+            TENANT + "/resume-tokens",
+            binder.bindAdmin(CatalogEndpoints::resumeTokens),
+            "change_id"),
+        Route.of(
+            "POST",
+            "/v1/resume-tokens",
+            binder.bindAdmin(CatalogEndpoints::resumeTokens),
+            "change_id"),
+        Route.of(
+            "GET",
+            TENANT + "/streams",
+            binder.bindAdmin(CatalogEndpoints::listStreams, CATALOG_BYTES)),
+        Route.of("GET", MODULE, binder.bindAdmin(CatalogEndpoints::getModule, OBJECT_BYTES)),
+        Route.of(
+                "PUT",
+                MODULE,
+                binder.bindAdmin(CatalogEndpoints::deployModule),
+                "reset_state",
+                "percent",
+                "slices",
+                "warm_up",
+                "change_id")
+            .withInputs(BODY)
+            .allowRepeatIf(exchange -> !"true".equals(exchange.findQueryParameter("reset_state"))),
+        Route.of(
+                "POST",
+                MODULE + "/rollback",
+                binder.bindAdmin(CatalogEndpoints::rollBackModule),
+                "version",
+                "change_id")
+            .allowRepeatIf(Route.hasParameter("version")),
+        Route.of(
+                "POST",
+                MODULE + "/promote",
+                binder.bindAdmin(CatalogEndpoints::promoteRollout),
+                "percent",
+                "change_id")
+            .allowRepeat(),
+        Route.of(
+                "POST",
+                MODULE + "/abort",
+                binder.bindAdmin(CatalogEndpoints::abortRollout),
+                "change_id")
+            .allowRepeat(),
+        Route.of(
+            "GET",
+            MODULE + "/stats",
+            binder.bindAdmin(CatalogEndpoints::getModuleStats, OBJECT_BYTES)),
+        Route.of(
+            "GET",
+            MODULE + "/config",
+            binder.bindAdmin(CatalogEndpoints::getModuleConfig, CATALOG_BYTES)),
+        Route.of("PUT", MODULE + "/config", binder.bindAdmin(CatalogEndpoints::setModuleConfig))
+            .withInputs(BODY)
+            .allowRepeat(),
+        Route.of("DELETE", MODULE, binder.bindAdmin(CatalogEndpoints::removeModule), "change_id"),
+        Route.of(
+            "DELETE",
+            STREAM,
+            binder.bindAdmin(CatalogEndpoints::removeStream),
+            "discard_forwarded",
+            "change_id"),
+        Route.of(
+            "GET", STREAM + "/slices", binder.bindAdmin(CatalogEndpoints::listSlices, PAGE_BYTES)),
+        Route.of(
+            "GET",
+            MODULE + "/versions",
+            binder.bindAdmin(CatalogEndpoints::listVersions, CATALOG_BYTES)),
+        Route.of(
+            "GET", TENANT + "/usage", binder.bindAdmin(CatalogEndpoints::getUsage, PAGE_BYTES)),
+        Route.of(
+            "GET", "/v1/usage", binder.bindAdmin((_, admin) -> getAllUsage(admin), PAGE_BYTES)),
+        Route.of(
+            "GET",
+            TENANT + "/tokens",
+            binder.bindAdmin(CatalogEndpoints::listTokens, CATALOG_BYTES)),
+        Route.of(
+            "GET", "/v1/tokens", binder.bindAdmin(CatalogEndpoints::listTokens, CATALOG_BYTES)),
+        Route.of(
+            "POST",
+            "/v1/tokens",
+            binder.bindAdmin(CatalogEndpoints::createToken),
+            "role",
+            "expires_in_seconds",
+            "change_id"));
+  }
 
   static FullHttpResponse createChangeId(Exchange exchange, Admin admin) throws IOException {
     return Responses.createJson(new Row().add("change_id", admin.createChangeId()));
@@ -241,5 +375,15 @@ final class CatalogEndpoints {
 
   private static Row describeVersion(ModuleDefinition module, ModuleDefinition.Version version) {
     return new Row().add("name", module.name()).addAll(Rows.describeVersion(version));
+  }
+
+  /** A catalog leader of an earlier release would let a delayed change act on a newer version. */
+  private static void requireTargetChecks(HandlerBinder binder) {
+    if (!binder.isEnabled(ClusterFeature.TARGET_CHECKS)) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "a change_id needs cluster version %d; upgrade every node, and check max-cluster-version"
+              .formatted(ClusterFeature.TARGET_CHECKS.getVersion()));
+    }
   }
 }

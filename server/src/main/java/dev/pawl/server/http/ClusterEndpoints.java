@@ -35,6 +35,26 @@ final class ClusterEndpoints {
 
   private ClusterEndpoints() {}
 
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of("GET", "/v1/cluster", binder.bindClient(ClusterEndpoints::getCluster)),
+        Route.of("POST", "/v1/cluster/accept-time", binder.bindClient(ClusterEndpoints::acceptTime))
+            .allowRepeat(),
+        Route.of(
+                "POST",
+                "/v1/cluster/upgrade",
+                binder.bindClient(ClusterEndpoints::upgradeCluster),
+                "disconnect_old_clients")
+            .allowRepeat(),
+        Route.of(
+                "POST",
+                "/v1/cluster/partitions",
+                binder.bindClient(ClusterEndpoints::addPartitions),
+                "total")
+            .allowRepeat(),
+        Route.of("GET", "/v1/traffic", binder.bindClient(ClusterEndpoints::measureTraffic)));
+  }
+
   static void getCluster(Exchange exchange, TokenClient client) throws IOException {
     ClusterStatus status = PawlClient.await(client.getClient().callAnyNode(new GetClusterStatus()));
     ObjectNode body = Responses.createObject().put("is_healthy", status.isHealthy());

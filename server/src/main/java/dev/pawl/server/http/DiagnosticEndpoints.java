@@ -1,5 +1,10 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.ResponseMemory.PAGE_BYTES;
+import static dev.pawl.server.http.ResponseMemory.REPORT_BYTES;
+import static dev.pawl.server.http.Route.Input.IDEMPOTENCY_KEY;
+import static dev.pawl.server.http.Route.STREAM;
+
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.Principal;
@@ -16,10 +21,43 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Reads a stream's guest logs, and reads and removes its dead letters. */
 final class DiagnosticEndpoints {
+  private static final String DEAD_LETTER = STREAM + "/dead-letters/{id}";
+
   private static final int MAX_LOG_LINES = 1_000;
   private static final long LISTED_ID_BYTES = 64;
 
   private DiagnosticEndpoints() {}
+
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of(
+            "GET",
+            STREAM + "/dead-letters",
+            binder.bindAdmin(DiagnosticEndpoints::listDeadLetters, PAGE_BYTES),
+            "page_token"),
+        Route.of(
+            "GET",
+            STREAM + "/logs",
+            binder.bindAdmin(DiagnosticEndpoints::readLogs, REPORT_BYTES),
+            "contains"),
+        Route.of(
+                "POST",
+                DEAD_LETTER + "/resubmit",
+                binder.bindAdmin(DiagnosticEndpoints::resubmitDeadLetter))
+            .allowRepeat(),
+        Route.of("DELETE", DEAD_LETTER, binder.bindAdmin(DiagnosticEndpoints::discardDeadLetter))
+            .allowRepeat(),
+        Route.of(
+                "POST",
+                STREAM + "/dead-letters/resubmit-all",
+                binder.bindOnce(DiagnosticEndpoints::resubmitAllDeadLetters))
+            .withInputs(IDEMPOTENCY_KEY),
+        Route.of(
+                "POST",
+                STREAM + "/dead-letters/discard-all",
+                binder.bindOnce(DiagnosticEndpoints::discardAllDeadLetters))
+            .withInputs(IDEMPOTENCY_KEY));
+  }
 
   static FullHttpResponse listDeadLetters(Exchange exchange, Admin admin) throws IOException {
     Admin.DeadLetterList page =

@@ -1,5 +1,13 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.ResponseMemory.OBJECT_BYTES;
+import static dev.pawl.server.http.ResponseMemory.PAGE_BYTES;
+import static dev.pawl.server.http.ResponseMemory.REPLAY_BYTES;
+import static dev.pawl.server.http.Route.Input.BODY;
+import static dev.pawl.server.http.Route.Input.IDEMPOTENCY_KEY;
+import static dev.pawl.server.http.Route.MODULE;
+import static dev.pawl.server.http.Route.STREAM;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
 import dev.pawl.client.InstanceImport;
@@ -25,10 +33,77 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the instances of a module. */
 final class InstanceEndpoints {
+  private static final String INSTANCE = MODULE + "/instances/{key}";
+
   /** Of the changed keys, and of the failures, in the answer to a rebuild of all instances. */
   private static final int MAX_LISTED_COUNT = 100;
 
   private InstanceEndpoints() {}
+
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of(
+            "GET",
+            MODULE + "/instances",
+            binder.bindAdmin(InstanceEndpoints::listInstances, PAGE_BYTES),
+            "page_token"),
+        Route.of(
+                "POST",
+                MODULE + "/instances",
+                binder.bindOnce(InstanceEndpoints::importInstances),
+                "overwrite")
+            .withInputs(BODY, IDEMPOTENCY_KEY),
+        Route.of(
+                "PUT",
+                INSTANCE,
+                binder.bindOnce(InstanceEndpoints::putInstance),
+                "if_etag",
+                "if_generation",
+                "if_state_sha256")
+            .withInputs(BODY, IDEMPOTENCY_KEY)
+            .allowRepeatIf(Route.hasParameter("if_etag").or(Route.hasParameter("if_generation"))),
+        Route.of("GET", INSTANCE, binder.bindAdmin(InstanceEndpoints::getInstance, OBJECT_BYTES)),
+        Route.of(
+                "DELETE",
+                INSTANCE,
+                binder.bindAdmin(InstanceEndpoints::deleteInstance),
+                "if_generation")
+            .withInputs(IDEMPOTENCY_KEY)
+            .allowRepeatIf(Route.hasParameter("if_generation")),
+        Route.of(
+                "POST",
+                INSTANCE + "/reset",
+                binder.bindAdmin(InstanceEndpoints::resetInstance),
+                "if_generation")
+            .withInputs(IDEMPOTENCY_KEY)
+            .allowRepeatIf(Route.hasParameter("if_generation")),
+        Route.of("DELETE", STREAM + "/keys/{key}", binder.bindOnce(InstanceEndpoints::eraseKey))
+            .withInputs(IDEMPOTENCY_KEY),
+        Route.of("POST", MODULE + "/migrate", binder.bindAdmin(InstanceEndpoints::migrateInstances))
+            .allowRepeat(),
+        Route.of("POST", MODULE + "/evict", binder.bindAdmin(InstanceEndpoints::evictInstances))
+            .allowRepeat(),
+        Route.of("POST", INSTANCE + "/evict", binder.bindAdmin(InstanceEndpoints::evictInstance))
+            .allowRepeat(),
+        Route.of(
+                "POST",
+                MODULE + "/rebuild",
+                binder.bindAdmin(InstanceEndpoints::rebuildInstances),
+                "dry_run",
+                "config")
+            .allowRepeat(),
+        Route.of(
+                "POST",
+                INSTANCE + "/rebuild",
+                binder.bindAdmin(InstanceEndpoints::rebuildInstance),
+                "dry_run",
+                "config")
+            .allowRepeat(),
+        Route.of(
+            "GET",
+            INSTANCE + "/replay",
+            binder.bindChunked(InstanceEndpoints::replayInstance, REPLAY_BYTES)));
+  }
 
   static FullHttpResponse getInstance(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);

@@ -1,5 +1,7 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.Route.Input.BODY;
+
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest;
@@ -20,7 +22,24 @@ import java.util.List;
 
 /** Changes the cluster's nodes. Replicas move afterwards, and the list shows the progress. */
 final class NodeEndpoints {
+  private static final String NODE = "/v1/nodes/{id}";
+
   private NodeEndpoints() {}
+
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of("GET", "/v1/nodes", binder.bindClient(NodeEndpoints::listNodes)),
+        Route.of("PUT", NODE, binder.bindClient(NodeEndpoints::addNode))
+            .withInputs(BODY)
+            .allowRepeat(),
+        Route.of("DELETE", NODE, binder.bindClient(NodeEndpoints::removeNode)).allowRepeat(),
+        Route.of("PUT", NODE + "/drain", binder.bindClient(NodeEndpoints::drainNode)).allowRepeat(),
+        Route.of("DELETE", NODE + "/drain", binder.bindClient(NodeEndpoints::cancelDrain))
+            .allowRepeat(),
+        Route.of("PUT", NODE + "/address", binder.bindAdmin(NodeEndpoints::setAddress))
+            .withInputs(BODY)
+            .allowRepeat());
+  }
 
   static void listNodes(Exchange exchange, TokenClient client) throws IOException {
     Nodes placement = callCatalog(client, new ListNodes());

@@ -1,5 +1,6 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.Route.STREAM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -61,6 +62,24 @@ final class OutputEndpoints {
 
   OutputEndpoints(Pools pools) {
     this.pools = pools;
+  }
+
+  List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of(
+            "GET",
+            STREAM + "/outputs",
+            binder.bindClient(this::streamOutputs),
+            "subscription",
+            "shard",
+            "follow"),
+        Route.of(
+            "GET",
+            "/v1/outputs",
+            binder.bindClient(this::streamOutputs),
+            "subscription",
+            "shard",
+            "follow"));
   }
 
   void streamOutputs(Exchange exchange, TokenClient client) throws IOException {

@@ -1,5 +1,8 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.Route.Input.BODY;
+import static dev.pawl.server.http.Route.TENANT;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.CatalogRequest.Tenant;
@@ -13,6 +16,18 @@ import java.util.List;
 /** Reads and changes a tenant's quotas, and the cluster's defaults. */
 final class QuotaEndpoints {
   private QuotaEndpoints() {}
+
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of("GET", TENANT + "/quotas", binder.bindAdmin(QuotaEndpoints::getQuotas)),
+        Route.of("PATCH", TENANT + "/quotas", binder.bindAdmin(QuotaEndpoints::changeQuotas))
+            .withInputs(BODY)
+            .allowRepeat(),
+        Route.of("GET", "/v1/quotas", binder.bindAdmin(QuotaEndpoints::getDefaultQuotas)),
+        Route.of("PATCH", "/v1/quotas", binder.bindAdmin(QuotaEndpoints::changeDefaultQuotas))
+            .withInputs(BODY)
+            .allowRepeat());
+  }
 
   static FullHttpResponse getQuotas(Exchange exchange, Admin admin) throws IOException {
     return describeQuotas(admin.getTenant(exchange.getPathParameter("tenant")));

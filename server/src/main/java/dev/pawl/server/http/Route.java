@@ -34,6 +34,10 @@ record Route(
     void handle(Exchange exchange) throws IOException;
   }
 
+  static final String TENANT = "/v1/tenants/{tenant}";
+  static final String STREAM = TENANT + "/streams/{stream}";
+  static final String MODULE = STREAM + "/modules/{module}";
+
   private static final List<String> READ_PRECONDITIONS = List.of("If-Match", "If-Unmodified-Since");
   private static final List<String> WRITE_PRECONDITIONS =
       List.of("If-Match", "If-Unmodified-Since", "If-None-Match");
@@ -47,6 +51,10 @@ record Route(
         Set.of(),
         _ -> method.equals("GET"),
         handler);
+  }
+
+  static Predicate<Exchange> hasParameter(String name) {
+    return exchange -> exchange.findQueryParameter(name) != null;
   }
 
   Route withInputs(Input... inputs) {

@@ -1,5 +1,8 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.Route.Input.BODY;
+import static dev.pawl.server.http.Route.Input.IDEMPOTENCY_KEY;
+import static dev.pawl.server.http.Route.STREAM;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -63,6 +66,23 @@ final class SendEndpoint {
   }
 
   private SendEndpoint() {}
+
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of("POST", "/v1/messages", binder.bindSend(SendEndpoint::sendToStreams))
+            .withInputs(BODY),
+        Route.of("POST", "/v1/stream-ids", binder.bindClient(SendEndpoint::findStreamIds))
+            .withInputs(BODY)
+            .allowRepeat(),
+        Route.of(
+                "POST",
+                STREAM + "/messages",
+                binder.bindSend(SendEndpoint::sendMessages),
+                "key_field",
+                "sequence_field",
+                "sequence_epoch_field")
+            .withInputs(BODY, IDEMPOTENCY_KEY));
+  }
 
   /** Sends to the stream that the path names. */
   static void sendMessages(Exchange exchange, TokenClient client) throws IOException {

@@ -1,5 +1,7 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.Route.Input.BODY;
+import static dev.pawl.server.http.Route.STREAM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.client.Cursor;
@@ -11,7 +13,57 @@ import java.util.List;
 
 /** Manages and commits the subscriptions of one stream, or those to all tenants. */
 final class SubscriptionEndpoints {
+  private static final String SUBSCRIPTION = "/subscriptions/{subscription}";
+
   private SubscriptionEndpoints() {}
+
+  static List<Route> createRoutes(HandlerBinder binder) {
+    return List.of(
+        Route.of(
+            "GET",
+            "/v1/subscriptions",
+            binder.bindClient(SubscriptionEndpoints::listSubscriptions)),
+        Route.of(
+            "GET",
+            STREAM + "/subscriptions",
+            binder.bindClient(SubscriptionEndpoints::listSubscriptions)),
+        Route.of(
+                "PUT",
+                "/v1" + SUBSCRIPTION,
+                binder.bindClient(SubscriptionEndpoints::createSubscription),
+                "replace_default")
+            .allowRepeat(),
+        Route.of(
+                "PUT",
+                STREAM + SUBSCRIPTION,
+                binder.bindClient(SubscriptionEndpoints::createSubscription),
+                "replace_default")
+            .allowRepeat(),
+        Route.of(
+            "DELETE",
+            "/v1" + SUBSCRIPTION,
+            binder.bindClient(SubscriptionEndpoints::deleteSubscription),
+            "discard_unread",
+            "change_id"),
+        Route.of(
+            "DELETE",
+            STREAM + SUBSCRIPTION,
+            binder.bindClient(SubscriptionEndpoints::deleteSubscription),
+            "discard_unread",
+            "change_id"),
+        Route.of(
+                "PUT",
+                "/v1" + SUBSCRIPTION + "/cursor",
+                binder.bindClient(SubscriptionEndpoints::commitCursor))
+            .withInputs(BODY)
+            .allowRepeat(),
+        Route.of(
+                "PUT",
+                STREAM + SUBSCRIPTION + "/cursor",
+                binder.bindClient(SubscriptionEndpoints::commitCursor))
+            .withInputs(BODY)
+            .allowRepeat());
+  }
 
   /** Returns the stream that the path names, or else {@link PartitionRequest#ALL_STREAMS}. */
   static int findScope(Exchange exchange, TokenClient client) {

@@ -56,7 +56,7 @@ final class TokenClient implements Delegation {
     if (header != null && !exchange.getMethod().equals("GET")) {
       admin =
           admin.withIdempotencyKey(
-              SendEndpoint.parseIdempotencyKey(header), Api.getBearerToken(exchange));
+              SendEndpoint.parseIdempotencyKey(header), HandlerBinder.getBearerToken(exchange));
     }
     return changeId == null ? admin : admin.withChangeId(changeId);
   }

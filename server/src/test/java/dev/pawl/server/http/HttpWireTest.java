@@ -3,6 +3,7 @@ package dev.pawl.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.server.http.connection.LimitedHeadersFactory;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;

@@ -1,14 +1,14 @@
-package dev.pawl.server.http;
+package dev.pawl.server.http.connection;
 
 import io.netty.handler.codec.DateFormatter;
 import java.time.Instant;
 import java.util.Date;
 
 /** The value of the header {@code Date} in one second, which is formatted only once. */
-record HttpDate(long epochSecond, String text) {
+public record HttpDate(long epochSecond, String text) {
   private static volatile HttpDate latest = new HttpDate(-1, "");
 
-  static String formatNow() {
+  public static String formatNow() {
     Instant now = Instant.now();
     HttpDate date = latest;
     if (date.epochSecond != now.getEpochSecond()) {

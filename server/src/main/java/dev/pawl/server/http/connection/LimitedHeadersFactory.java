@@ -1,4 +1,4 @@
-package dev.pawl.server.http;
+package dev.pawl.server.http.connection;
 
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -9,8 +9,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Limits the count of headers. Netty limits only their bytes, and a short one takes 30 times that.
  */
-record LimitedHeadersFactory(DefaultHttpHeadersFactory delegate) implements HttpHeadersFactory {
-  static final int MAX_HEADER_COUNT = 100;
+public record LimitedHeadersFactory(DefaultHttpHeadersFactory delegate)
+    implements HttpHeadersFactory {
+  public static final int MAX_HEADER_COUNT = 100;
 
   @Override
   public HttpHeaders newHeaders() {

@@ -1,4 +1,4 @@
-package dev.pawl.server.http;
+package dev.pawl.server.http.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Waking a thread costs more than the rest of a small request. So such a request neither waits
  * for its response to be written, nor sets a timer of its own.
  */
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** What a connection may hold without a charge. It covers the heads of ordinary requests. */
   private static final int UNCHARGED_BYTES = 16 << 10;
 
@@ -54,7 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private record Head(HttpRequest request, long sizeBytes) implements Event {}
 
   /** A part of a request's body. */
-  record Chunk(byte[] bytes, boolean isLast) implements Event {}
+  public record Chunk(byte[] bytes, boolean isLast) implements Event {}
 
   private record EndOfInput() implements Event {}
 
@@ -107,7 +107,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long undecodedBytes;
   private LongPredicate memoryCheck = _ -> true;
 
-  HttpConnection(Channel channel, Duration writeTimeout) {
+  public HttpConnection(Channel channel, Duration writeTimeout) {
     this.channel = channel;
     this.writeTimeout = writeTimeout;
     // A client that shuts its output down after a request still reads the response.
@@ -116,11 +116,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** {@code memoryCheck} gets each new peak of the memory for heads, and may refuse it. */
-  void setMemoryCheck(LongPredicate memoryCheck) {
+  public void setMemoryCheck(LongPredicate memoryCheck) {
     this.memoryCheck = memoryCheck;
   }
 
-  HttpRequest readHead(long deadlineNanos) throws IOException {
+  public HttpRequest readHead(long deadlineNanos) throws IOException {
     if (takeEvent(deadlineNanos) instanceof Head(HttpRequest request, _)) {
       awaitWrite(() -> false);
       return request;
@@ -128,7 +128,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     throw new IOException("the connection has no further request");
   }
 
-  Chunk readChunk(long deadlineNanos) throws IOException {
+  public Chunk readChunk(long deadlineNanos) throws IOException {
     if (takeEvent(deadlineNanos) instanceof Chunk chunk) {
       return chunk;
     }
@@ -136,22 +136,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Returns once the kernel has accepted the message. */
-  void write(HttpObject message) throws IOException {
+  public void write(HttpObject message) throws IOException {
     write(message, () -> false);
   }
 
   /** Like {@link #write(HttpObject)}, but asks {@code keepsWaiting} after each timeout. */
-  void write(HttpObject message, BooleanSupplier keepsWaiting) throws IOException {
+  public void write(HttpObject message, BooleanSupplier keepsWaiting) throws IOException {
     startWrite(message);
     awaitWrite(keepsWaiting);
   }
 
   /** Writes a response's last message. The next request, or the close, waits for that. */
-  void startWrite(HttpObject message) {
+  public void startWrite(HttpObject message) {
     lastWrite = channel.writeAndFlush(message);
   }
 
-  void closeAfterWrite() {
+  public void closeAfterWrite() {
     if (lastWrite != null) {
       lastWrite.awaitUninterruptibly(writeTimeout.toMillis());
     }
@@ -179,16 +179,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    * Without it, the kernel's limits on retransmissions and probes still detect a dead peer. And an
    * idle stream writes nothing that would fail, so the end of the input must end it.
    */
-  void startStreaming() {
+  public void startStreaming() {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 0);
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return channel.isOpen();
   }
 
-  void close() {
+  public void close() {
     Future<?> timer = readTimer;
     if (timer != null) {
       timer.cancel(false);

@@ -1,4 +1,4 @@
-package dev.pawl.server.http;
+package dev.pawl.server.http.connection;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * of those. Any other is idle, and belongs to the tenant of its last request, if it had one. A
  * connection beyond the limit replaces the longest idle one of the owner that has the most.
  */
-final class ConnectionTable {
+public final class ConnectionTable {
   private static final int ANONYMOUS = -1;
 
   private record HeadCharge(int ownerId, long sizeBytes) {}
@@ -38,13 +38,13 @@ final class ConnectionTable {
   private final Map<HttpConnection, Integer> ownerIds = new HashMap<>();
   private final Map<Integer, SequencedSet<HttpConnection>> idleByOwnerId = new HashMap<>();
 
-  ConnectionTable(Pools pools) {
+  public ConnectionTable(Pools pools) {
     connections = pools.httpConnections();
     heads = pools.httpHeads();
     requests = pools.httpRequests();
   }
 
-  synchronized void add(HttpConnection connection) {
+  public synchronized void add(HttpConnection connection) {
     if (ownerIds.size() == connections.getCapacity()) {
       HttpConnection evicted =
           Collections.max(idleByOwnerId.values(), Comparator.comparingInt(SequencedSet::size))
@@ -56,7 +56,7 @@ final class ConnectionTable {
   }
 
   /** Raises what a connection holds of the pool for heads to {@code sizeBytes}, until it closes. */
-  synchronized boolean tryChargeHeads(HttpConnection connection, long sizeBytes) {
+  public synchronized boolean tryChargeHeads(HttpConnection connection, long sizeBytes) {
     Integer ownerId = ownerIds.get(connection);
     return ownerId != null
         && replaceHeadCharge(connection, new HeadCharge(ownerId, sizeBytes)) == null;
@@ -97,7 +97,8 @@ final class ConnectionTable {
   }
 
   /** Makes an idle connection active, or throws if the tenant has its share. */
-  synchronized void startRequest(HttpConnection connection, int tenantId) throws IOException {
+  public synchronized void startRequest(HttpConnection connection, int tenantId)
+      throws IOException {
     if (!ownerIds.containsKey(connection)) {
       throw new IOException("the connection was evicted");
     }
@@ -113,13 +114,13 @@ final class ConnectionTable {
     ownerIds.put(connection, tenantId);
   }
 
-  synchronized void endRequest(HttpConnection connection, int tenantId) {
+  public synchronized void endRequest(HttpConnection connection, int tenantId) {
     requests.release(tenantId, 1);
     addIdle(connection, tenantId);
   }
 
   /** Removes an idle connection, unless it was evicted. */
-  synchronized void remove(HttpConnection connection) {
+  public synchronized void remove(HttpConnection connection) {
     if (ownerIds.containsKey(connection)) {
       removeIdle(connection);
       ownerIds.remove(connection);
