@@ -8,6 +8,7 @@ import dev.pawl.bench.run.BenchmarkOptions;
 import dev.pawl.bench.run.BenchmarkResult;
 import dev.pawl.bench.run.Fault;
 import dev.pawl.bench.run.ResultFormat;
+import dev.pawl.bench.run.ScaleOptions;
 import dev.pawl.bench.run.TargetCluster;
 import dev.pawl.bench.tenants.Language;
 import dev.pawl.bench.tenants.RuleSet;
@@ -151,6 +152,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Every producer sends to every partition, instead of owning whole partitions.")
   private boolean sendsToAllPartitions;
 
+  @Mixin private ScaleOptions.Arguments scaleArguments = new ScaleOptions.Arguments();
+
   @Option(names = "--json", description = "Prints the result as JSON.")
   private boolean printsJson;
 
@@ -169,6 +172,9 @@ public final class BenchCommand implements Callable<Integer> {
     LocalClusterSpec clusterSpec = temporaryClusterOptions.createSpec(getCommandLine());
     try (ClientGroup group = groupOptions.joinGroup(clusterOptions)) {
       BenchmarkOptions options = createOptions(group);
+      if (launcher != null && options.scaleOptions().restartsCluster()) {
+        throw createUsageError("--launcher cannot be combined with --restart");
+      }
       group.requireEqualOptions(options);
       Workload workload = options.createWorkload();
       workload.prepareOracle();
@@ -188,6 +194,7 @@ public final class BenchCommand implements Callable<Integer> {
       return new BenchmarkOptions(
           kind,
           new TenantsOptions(tenantCount, language, ruleSet),
+          scaleArguments.createOptions(),
           requireNonNullElse(seed, commonSeed),
           requireNonNullElse(keyCount, kind.getDefaultKeyCount()),
           requireNonNullElse(rate, kind.getDefaultRate()),

@@ -109,6 +109,17 @@ class BenchCommandTest {
     assertThat(result.required("output_p99_millis").asDouble()).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"fleet", "script"})
+  void verifiesNarrowStreamsAfterDeploysAndARestart(String workload) throws IOException {
+    Execution execution =
+        execute(
+            "--seed 1 --nodes 1 --keys 300 --rate 500 --duration 2s --set core-count=2 --set memory-mib=1024 --narrow-streams --deploy-rate 5 --restart --json --workload "
+                + workload);
+    assertThat(parseVerified(execution).required("verified_instance_count").asInt()).isEqualTo(300);
+    assertThat(execution.err).contains("10 deploys: p50", "restarted all nodes in");
+  }
+
   @Test
   void verifiesStateThatIsTenTimesTheMemoryBudget() throws IOException {
     JsonNode result =

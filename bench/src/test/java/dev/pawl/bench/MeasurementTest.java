@@ -12,6 +12,7 @@ import dev.pawl.bench.run.BenchmarkOptions;
 import dev.pawl.bench.run.BenchmarkResult;
 import dev.pawl.bench.run.RateSearch;
 import dev.pawl.bench.run.ResultFormat;
+import dev.pawl.bench.run.ScaleOptions;
 import dev.pawl.bench.run.Session.Measurements;
 import dev.pawl.bench.tenants.TenantsOptions;
 import dev.pawl.bench.verification.Verification;
@@ -135,6 +136,7 @@ class MeasurementTest {
             new BenchmarkOptions(
                 WorkloadKind.FLEET,
                 TenantsOptions.DEFAULT,
+                ScaleOptions.DEFAULT,
                 1,
                 100,
                 100,

@@ -11,8 +11,10 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.local.ClientGroup;
+import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Runs a workload against a cluster: deploy, preload, warm up, measure, verify and clean up. */
@@ -60,6 +62,12 @@ public final class Benchmark {
           ErrorCode.INVALID_ARGUMENT,
           "fault " + fault + " needs the data directory of a cluster on this machine");
     }
+    if (options.scaleOptions().restartsCluster()
+        && (cluster.local() == null || group.getClientCount() > 1)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--restart needs one client, and the data directory of a cluster on this machine");
+    }
     return new Benchmark(options, workload, cluster, group, progress).deployAndRun();
   }
 
@@ -69,9 +77,13 @@ public final class Benchmark {
           new Tenants(client.getAdmin(), workload, group.getClientIndex(), group.getClientCount());
       try {
         reportProgress("deploying %,d tenants".formatted(tenants.getOwnedTenants().size()));
+        if (options.scaleOptions().hasNarrowStreams()) {
+          tenants.narrowStreams(client.getRouting().getPartitionCount());
+        }
         tenants.deploy();
         reportProgress("preloading %,d keys".formatted(options.keyCount()));
-        try (var session = new Session(options, cluster, workload, tenants, client)) {
+        try (var session =
+            new Session(options, cluster, workload, tenants, client, this::reportProgress)) {
           session.preload();
           return measureAndVerify(session);
         }
@@ -102,6 +114,9 @@ public final class Benchmark {
       rate = Math.round(rate * RateSearch.CONFIRMATION_BACKOFF);
       measurements = measure(session, rate);
     }
+    if (options.scaleOptions().restartsCluster()) {
+      restartCluster(Objects.requireNonNull(cluster.local()));
+    }
     reportProgress("verifying all states and outputs");
     Verification verification =
         group.exchange(session.verify(), Verification.class).stream()
@@ -109,6 +124,15 @@ public final class Benchmark {
             .orElseThrow();
     reportProgress("checked %,d instances".formatted(verification.instanceCount()));
     return BenchmarkResult.of(options, workload.getTenantCount(), rate, measurements, verification);
+  }
+
+  private void restartCluster(LocalCluster local) throws IOException {
+    local.killAll();
+    long killedNanos = Timeline.getNowNanos();
+    local.startAll();
+    local.waitUntilReady();
+    reportProgress(
+        "restarted all nodes in %.1f s".formatted((Timeline.getNowNanos() - killedNanos) / 1e9));
   }
 
   private long findMaxRate(Session session) throws IOException, InterruptedException {

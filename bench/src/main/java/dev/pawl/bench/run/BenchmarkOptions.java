@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record BenchmarkOptions(
     WorkloadKind workload,
     TenantsOptions tenantsOptions,
+    ScaleOptions scaleOptions,
     long seed,
     int keyCount,
     long messagesPerSecond,

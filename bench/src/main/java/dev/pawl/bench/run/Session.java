@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** The threads and connections of one client, for one preload and any number of timed runs. */
 public final class Session implements AutoCloseable {
@@ -46,6 +47,8 @@ public final class Session implements AutoCloseable {
   private final Workload workload;
   private final Tenants tenants;
   private final PawlClient client;
+  private final Consumer<String> progress;
+  private final DeployLoad deployLoad;
   private final KeyPlacement placement;
   private final List<SendHistory> histories;
   private final Checker checker;
@@ -60,7 +63,10 @@ public final class Session implements AutoCloseable {
       TargetCluster cluster,
       Workload workload,
       Tenants tenants,
-      PawlClient client) {
+      PawlClient client,
+      Consumer<String> progress) {
+    this.progress = progress;
+    deployLoad = new DeployLoad(workload, tenants, options.seed());
     this.options = options;
     this.cluster = cluster;
     this.workload = workload;
@@ -144,6 +150,7 @@ public final class Session implements AutoCloseable {
     var total = new TrafficRecorder(timeline, workload.getTenantCount());
     CompletableFuture<?> collecting = startTask(() -> outputs.collect(total, sending::isDone));
     CompletableFuture<?> fault = startTask(() -> injectFault(timeline));
+    CompletableFuture<?> deploying = startTask(() -> replaceModules(timeline));
 
     var machines = new MachineMonitor(client);
     CompletableFuture<?> observing = startTask(() -> machines.observeWindows(timeline));
@@ -165,8 +172,16 @@ public final class Session implements AutoCloseable {
     PawlClient.await(sending);
     PawlClient.await(collecting);
     PawlClient.await(fault);
+    PawlClient.await(deploying);
     recorders.forEach(total::add);
     return new Measurements(total.createMeasurements(unsentCount.sum()), usage);
+  }
+
+  private void replaceModules(Timeline timeline) throws InterruptedException {
+    int deploysPerSecond = options.scaleOptions().deploysPerSecond();
+    if (deploysPerSecond > 0) {
+      progress.accept(deployLoad.run(timeline, deploysPerSecond));
+    }
   }
 
   private void injectFault(Timeline timeline) throws IOException, InterruptedException {

@@ -3,13 +3,16 @@ package dev.pawl.bench.run;
 import dev.pawl.bench.support.Concurrently;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.client.Admin;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Subscription;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tenants that one client owns, and its subscription to all tenants' outputs.
@@ -23,6 +26,9 @@ public final class Tenants {
   /** Of all clients together. The catalog refuses further calls of one caller. */
   private static final int CATALOG_CONCURRENCY = 128;
 
+  /** With this many slices for a partition's share of the keys, the partitions fill evenly. */
+  private static final int SLICES_PER_PARTITION_SHARE = 4;
+
   private final Admin admin;
   private final Workload workload;
   private final List<Integer> ownedTenants;
@@ -31,6 +37,7 @@ public final class Tenants {
   private final String prefix = "bench-%08x".formatted(ThreadLocalRandom.current().nextInt());
   private final Set<String> createdNames = ConcurrentHashMap.newKeySet();
   private boolean hasSubscription;
+  private int @Nullable [] sliceCounts;
 
   public Tenants(Admin admin, Workload workload, int clientIndex, int clientCount) {
     this.admin = admin;
@@ -44,6 +51,18 @@ public final class Tenants {
                 tenant -> tenant + clientCount)
             .boxed()
             .toList();
+  }
+
+  /** Makes {@link #deploy} give each stream slices in proportion to its keys. */
+  void narrowStreams(int partitionCount) {
+    long[] keyCounts = new long[workload.getStreamCount()];
+    IntStream.range(0, workload.getKeyCount()).forEach(key -> keyCounts[workload.getStream(key)]++);
+    long totalCount = (long) SLICES_PER_PARTITION_SHARE * partitionCount;
+    sliceCounts =
+        Arrays.stream(keyCounts)
+            .map(keyCount -> Math.ceilDiv(keyCount * totalCount, workload.getKeyCount()))
+            .mapToInt(sliceCount -> Math.clamp(sliceCount, 1, partitionCount))
+            .toArray();
   }
 
   /** Creates the tenants, their modules and the subscription. */
@@ -60,20 +79,28 @@ public final class Tenants {
       Depots.deployModule(admin, name);
       deleteDefaultSubscription(admin.describeStream(name, Depots.STREAM).id());
     }
-    List<Integer> streams = workload.listStreams(tenant);
-    for (int stream : streams) {
-      deployStream(name, streams.size() == 1 ? STREAM : STREAM + "-" + stream, stream);
+    for (int stream : workload.listStreams(tenant)) {
+      for (int index = 0; index < workload.getModuleCount(stream); index++) {
+        deployModule(tenant, stream, index, workload.createModule(stream, index));
+      }
+      streamIds[stream] = admin.describeStream(name, getStreamName(tenant, stream)).id();
+      deleteDefaultSubscription(streamIds[stream]);
     }
   }
 
-  private void deployStream(String tenantName, String streamName, int stream) {
-    for (int index = 0; index < workload.getModuleCount(stream); index++) {
-      String moduleName = workload.getModuleNames().get(index);
-      byte[] binary = workload.createModule(stream, index);
-      admin.deployModule(tenantName, streamName, moduleName, binary, /* resetState= */ false);
-    }
-    streamIds[stream] = admin.describeStream(tenantName, streamName).id();
-    deleteDefaultSubscription(streamIds[stream]);
+  void deployModule(int tenant, int stream, int moduleIndex, byte[] file) {
+    var request =
+        new DeployModule(
+            getName(tenant),
+            getStreamName(tenant, stream),
+            workload.getModuleNames().get(moduleIndex),
+            file,
+            /* resetState= */ false);
+    admin.deployVersion(request.withSliceCount(sliceCounts == null ? null : sliceCounts[stream]));
+  }
+
+  private String getStreamName(int tenant, int stream) {
+    return workload.listStreams(tenant).size() == 1 ? STREAM : STREAM + "-" + stream;
   }
 
   private void deleteDefaultSubscription(int streamId) {
