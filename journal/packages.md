@@ -31,8 +31,9 @@ Placing classes by their names alone failed each time. The components of the cla
 | Move only | `NamedSource` and two other sources got public methods such as `admit` and `onFailure`. Rejected |
 | Make the entry points interfaces | No cycle, but every compiled program fails with `IncompatibleClassChangeError`, and users gain nothing |
 | Make them abstract classes, found by `ServiceLoader` | No cycle, but each of `Admin`'s methods is written twice |
-| **Thin sources over internal state classes** | The API has no internal method of a source. The internal packages have no cycle among themselves, and `ArchitectureTest` checks that. The public package still forms one with each of them |
+| Thin sources over internal state classes | The API has no internal method of a source, and the internal packages have no cycle among themselves. The public package still formed one with each of them |
+| **The same, and internals that name no public type** | No cycle. `PawlClient` and `Admin` are facades over `ClusterClient` and one class per resource. The public values implement small internal interfaces, so a send allocates nothing more. The price is `SendOutcome`, which mirrors `SendStatus`, and one more copy of a batch's list of results |
 
 ## Checks
 
-`ArchitectureTest` fails for a cycle between a module's packages, and for a package of over 30 classes. The tests of `client` and `replication` passed unchanged, but for one field's path.
+`ArchitectureTest` fails for a cycle between any packages, and for a package of over 30 classes. The tests of `client` and `replication` passed unchanged, but for one field's path.

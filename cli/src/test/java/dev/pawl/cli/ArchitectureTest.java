@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependency rules of all modules. It lives here because this module sees every other. */
 @Tag("slow")
@@ -83,28 +82,15 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "bench",
-        "protocol",
-        "sandbox",
-        "storage",
-        "replication",
-        "engine",
-        "control",
-        "client.internal",
-        "server",
-        "backup",
-        "connectors",
-        "verify",
-        "cli"
-      })
-  void packagesAreSmallAndHaveNoCycle(String module) {
-    JavaClasses classes = CLASSES.that(resideInAnyPackage(toPatterns(module)));
-    slices().matching("dev.(**)").should().beFreeOfCycles().check(classes);
+  @Test
+  void packagesHaveNoCycle() {
+    slices().matching("dev.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void packagesAreSmall() {
     assertThat(
-            classes.stream()
+            CLASSES.stream()
                 .filter(JavaClass::isTopLevelClass)
                 .filter(type -> !type.getSimpleName().equals("package-info"))
                 .collect(groupingBy(JavaClass::getPackageName, counting())))

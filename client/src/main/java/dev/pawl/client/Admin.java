@@ -1,14 +1,23 @@
 package dev.pawl.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.pawl.client.internal.admin.CatalogCaller;
 import dev.pawl.client.internal.admin.DeadLetterRemoval;
+import dev.pawl.client.internal.admin.HistoryAdmin;
 import dev.pawl.client.internal.admin.IdempotentChange;
+import dev.pawl.client.internal.admin.InstanceAdmin;
 import dev.pawl.client.internal.admin.KeyErasure;
 import dev.pawl.client.internal.admin.Listings;
+import dev.pawl.client.internal.admin.Listings.Page;
+import dev.pawl.client.internal.admin.LogReader;
+import dev.pawl.client.internal.admin.ModuleAdmin;
+import dev.pawl.client.internal.admin.NameResolver;
 import dev.pawl.client.internal.admin.SourceAdmin;
+import dev.pawl.client.internal.admin.SubscriptionAdmin;
+import dev.pawl.client.internal.admin.TokenAdmin;
+import dev.pawl.client.internal.admin.UsageReader;
 import dev.pawl.client.internal.consumer.CursorCommitter;
-import dev.pawl.client.internal.transport.RandomIds;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.CatalogRequest;
@@ -18,8 +27,6 @@ import dev.pawl.protocol.CatalogRequest.AddPartitions;
 import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
-import dev.pawl.protocol.CatalogRequest.CreateToken;
-import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -50,56 +57,36 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.ChangeInstance;
-import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
-import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
-import dev.pawl.protocol.PartitionRequest.GetTotals;
-import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
-import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.MigrationCounts;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
-import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
-import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.PartitionRequest.SoleBacklog;
-import dev.pawl.protocol.PartitionRequest.StateCondition;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.protocol.Request;
-import dev.pawl.protocol.Rollout;
-import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.frames.Etag;
-import dev.pawl.protocol.frames.TokenSecrets;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.wire.Bytes;
-import dev.pawl.protocol.wire.Sha256;
-import dev.pawl.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +97,6 @@ import org.jspecify.annotations.Nullable;
  * fails with any code but {@link ErrorCode#OUTCOME_UNKNOWN}, it had no effect.
  */
 public final class Admin {
-  private static final int MAX_LOG_CALL_COUNT = 16;
-
   /** Some instances of a module. {@code nextPageToken} is null after the last page. */
   public record InstanceList(List<Instance> instances, @Nullable String nextPageToken) {}
 
@@ -126,23 +111,39 @@ public final class Admin {
     void onOutcome(String id, @Nullable Failure failure);
   }
 
-  private final PawlClient client;
-  private final Listings listings;
-  private final @Nullable ChangeId sharedChangeId;
+  private final ClusterClient client;
   private final @Nullable IdempotentChange idempotentChange;
+  private final CatalogCaller catalog;
+  private final NameResolver names;
+  private final Listings listings;
+  private final TokenAdmin tokens;
+  private final ModuleAdmin modules;
+  private final SubscriptionAdmin subscriptions;
+  private final InstanceAdmin instances;
+  private final HistoryAdmin history;
+  private final LogReader logs;
+  private final UsageReader usage;
 
-  Admin(PawlClient client) {
+  Admin(ClusterClient client) {
     this(client, null, null);
   }
 
   private Admin(
-      PawlClient client,
+      ClusterClient client,
       @Nullable ChangeId sharedChangeId,
       @Nullable IdempotentChange idempotentChange) {
-    this.idempotentChange = idempotentChange;
     this.client = client;
-    this.sharedChangeId = sharedChangeId;
+    this.idempotentChange = idempotentChange;
+    catalog = new CatalogCaller(client, sharedChangeId);
+    names = new NameResolver(client);
     listings = new Listings(client);
+    tokens = new TokenAdmin(catalog);
+    modules = new ModuleAdmin(client, catalog, names);
+    subscriptions = new SubscriptionAdmin(client, catalog);
+    instances = new InstanceAdmin(client, names, idempotentChange);
+    history = new HistoryAdmin(client, names);
+    logs = new LogReader(client, names);
+    usage = new UsageReader(client, names);
   }
 
   /**
@@ -150,7 +151,7 @@ public final class Admin {
    * ignored one. It cannot be undone: timers that the jump makes due fire.
    */
   public List<Integer> acceptTime() {
-    return PawlClient.await(client.callAnyNode(new AcceptTime())).nodeIds();
+    return Futures.await(client.callAnyNode(new AcceptTime())).nodeIds();
   }
 
   /**
@@ -161,7 +162,7 @@ public final class Admin {
    *     refusal names it
    */
   public ClusterUpgraded upgradeCluster(boolean disconnectsOldClients) {
-    return callCatalog(new UpgradeCluster(disconnectsOldClients));
+    return catalog.call(new UpgradeCluster(disconnectsOldClients));
   }
 
   /**
@@ -169,12 +170,12 @@ public final class Admin {
    * them. It cannot be undone.
    */
   public PartitionsAdded addPartitions(int totalCount) {
-    return callCatalog(new AddPartitions(totalCount));
+    return catalog.call(new AddPartitions(totalCount));
   }
 
   /** Returns a new id for {@link #withChangeId}, as URL-safe text. */
   public String createChangeId() {
-    return TextCodec.encode(ChangeId.class, beginChange().withExistingTarget());
+    return TextCodec.encode(ChangeId.class, catalog.beginChange().withExistingTarget());
   }
 
   /**
@@ -195,7 +196,8 @@ public final class Admin {
    * @param secret any text that no other tenant knows, such as the caller's token
    */
   public Admin withIdempotencyKey(String idempotencyKey, String secret) {
-    return new Admin(client, sharedChangeId, new IdempotentChange(client, idempotencyKey, secret));
+    return new Admin(
+        client, catalog.sharedChangeId(), new IdempotentChange(client, idempotencyKey, secret));
   }
 
   /**
@@ -228,23 +230,20 @@ public final class Admin {
     return idempotentChange == null
         ? change.get()
         : idempotentChange.applySteps(
-            findStreamId(tenant, stream), arguments, recordsCompletion, change, isComplete);
+            names.findStreamId(tenant, stream), arguments, recordsCompletion, change, isComplete);
   }
 
   /** Creates a tenant, or returns the existing one. */
   public Tenant createTenant(String tenant) {
-    return callCatalog(new CreateTenant(tenant));
+    return catalog.call(new CreateTenant(tenant));
   }
 
   public List<Tenant> listTenants() {
-    return callCatalog(new ListTenants()).tenants();
+    return catalog.call(new ListTenants()).tenants();
   }
 
   public Tenant getTenant(String tenant) {
-    return listTenants().stream()
-        .filter(candidate -> candidate.name().equals(tenant))
-        .findFirst()
-        .orElseThrow(() -> createNotFound("tenant '" + tenant + "'"));
+    return names.getTenant(tenant);
   }
 
   /**
@@ -252,12 +251,12 @@ public final class Admin {
    * Forwarded messages then stay missing, or apply again if their inputs are sent again.
    */
   public List<String> acceptLoss(String tenant) {
-    return callCatalog(new AcceptLoss(tenant)).names();
+    return catalog.call(new AcceptLoss(tenant)).names();
   }
 
   /** Removes a tenant with its streams, instances, outputs and tokens. */
   public void removeTenant(String tenant) {
-    callCatalog(new RemoveTenant(tenant));
+    catalog.call(new RemoveTenant(tenant));
   }
 
   /** Replaces all of a tenant's quotas. */
@@ -267,22 +266,22 @@ public final class Admin {
 
   /** Sets the quotas that {@code limits} names, and keeps the others. */
   public Tenant changeQuotas(String tenant, List<Quotas.Limit> limits) {
-    return callCatalog(new SetQuotas(tenant, limits));
+    return catalog.call(new SetQuotas(tenant, limits));
   }
 
   /** Returns the quotas of a new tenant. */
   public Quotas getDefaultQuotas() {
-    return callCatalog(new CatalogRequest.GetDefaultQuotas());
+    return catalog.call(new CatalogRequest.GetDefaultQuotas());
   }
 
   /** Sets default quotas, for new tenants and for each one that has no value of its own. */
   public Quotas changeDefaultQuotas(List<Quotas.Limit> limits) {
-    return callCatalog(new CatalogRequest.SetDefaultQuotas(limits));
+    return catalog.call(new CatalogRequest.SetDefaultQuotas(limits));
   }
 
   /** Registers the new {@code host:port} of a node that no longer runs at its old one. */
   public void setNodeAddress(int nodeId, String address) {
-    callCatalog(new CatalogRequest.SetNodeAddress(nodeId, address));
+    catalog.call(new CatalogRequest.SetNodeAddress(nodeId, address));
   }
 
   /** Creates a token for one tenant or, with a null tenant, for the cluster. */
@@ -293,35 +292,25 @@ public final class Admin {
   /** Creates a token that expires after {@code lifetime}, unless that is null. */
   public IssuedToken createToken(
       @Nullable String tenant, Principal.Role role, @Nullable Duration lifetime) {
-    Long lifetimeMillis = lifetime == null ? null : TimeUnit.MILLISECONDS.convert(lifetime);
-    String secret = TokenSecrets.generateSecret(RandomIds::createLong);
-    Token token = callCatalog(new CreateToken(tenant, role, secret, lifetimeMillis));
-    if (sharedChangeId != null
-        && !Sha256.computeHex(secret.getBytes(UTF_8)).startsWith(token.id())) {
-      throw new PawlException(
-          ErrorCode.CHANGE_EXPIRED,
-          "an earlier request with this change id created token %s, whose secret cannot be shown again; revoke it, and use another id"
-              .formatted(token.id()));
-    }
-    return new IssuedToken(token, secret);
+    return tokens.createToken(tenant, role, lifetime);
   }
 
   public List<Token> listTokens(@Nullable String tenant) {
-    return callCatalog(new ListTokens(tenant)).tokens();
+    return catalog.call(new ListTokens(tenant)).tokens();
   }
 
   public void revokeToken(String tokenId) {
-    callCatalog(new RevokeToken(tokenId));
+    catalog.call(new RevokeToken(tokenId));
   }
 
   /** Lets a token that a restore has suspended authenticate. Returns false if it was not. */
   public boolean resumeToken(String tokenId) {
-    return callCatalog(new ResumeTokens(null, tokenId)).count() > 0;
+    return catalog.call(new ResumeTokens(null, tokenId)).count() > 0;
   }
 
   /** Resumes a tenant's suspended tokens or, with a null one, all. Returns their number. */
   public int resumeTokens(@Nullable String tenant) {
-    return callCatalog(new ResumeTokens(tenant, null)).count();
+    return catalog.call(new ResumeTokens(tenant, null)).count();
   }
 
   /** Like {@link #deployVersion}, for a caller that does not need to know whether it acted. */
@@ -333,7 +322,7 @@ public final class Admin {
   /** See {@link DeployModule}. */
   public Deployment deployVersion(
       String tenant, String stream, String module, byte[] wasm, boolean resetState) {
-    return callCatalog(new DeployModule(tenant, stream, module, wasm, resetState));
+    return catalog.call(new DeployModule(tenant, stream, module, wasm, resetState));
   }
 
   /** Like the other {@code deployVersion}. A null {@code config} keeps the module's. */
@@ -344,21 +333,12 @@ public final class Admin {
       byte[] wasm,
       boolean resetState,
       byte @Nullable [] config) {
-    return callCatalog(new DeployModule(tenant, stream, module, wasm, resetState, config));
+    return catalog.call(new DeployModule(tenant, stream, module, wasm, resetState, config));
   }
 
   /** Deploys with any combination of the request's options. */
   public Deployment deployVersion(DeployModule request) {
-    // A catalog's leader of release 0.2.0 would ignore the count. A later one checks it.
-    if (request.sliceCount() != null
-        && client.getRouting().clusterVersion() < ClusterFeature.LAST_AUTOMATIC_VERSION
-        && client.refreshRouting().clusterVersion() < ClusterFeature.LAST_AUTOMATIC_VERSION) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "slices needs cluster version %d; upgrade every node, and run 'pawl cluster upgrade'"
-              .formatted(ClusterFeature.SLICES.getVersion()));
-    }
-    return callCatalog(request);
+    return modules.deployVersion(request);
   }
 
   /** Deploys a version for {@code percent} of the keys, and keeps the module's configuration. */
@@ -369,42 +349,32 @@ public final class Admin {
 
   /** See {@link PromoteRollout}. */
   public Deployment promoteRollout(String tenant, String stream, String module, int percent) {
-    return changeCatalog(
-        () ->
-            new PromoteRollout(
-                tenant, stream, module, percent, findRolloutVersion(tenant, stream, module)));
+    return modules.promoteRollout(tenant, stream, module, percent);
   }
 
   /** See {@link AbortRollout}. */
   public Deployment abortRollout(String tenant, String stream, String module) {
-    return changeCatalog(
-        () -> new AbortRollout(tenant, stream, module, findRolloutVersion(tenant, stream, module)));
-  }
-
-  /** Returns 0 if there is none, which the catalog refuses. */
-  private int findRolloutVersion(String tenant, String stream, String module) {
-    Rollout rollout = getModule(tenant, stream, module).lastRollout();
-    return rollout == null ? 0 : rollout.version();
+    return modules.abortRollout(tenant, stream, module);
   }
 
   public ModuleStats getModuleStats(String tenant, String stream, String module) {
-    ModuleDefinition definition = getModule(tenant, stream, module);
-    int streamId = findStreamId(tenant, stream);
+    ModuleDefinition definition = names.getModule(tenant, stream, module);
+    int streamId = names.findStreamId(tenant, stream);
     var request = new GetModuleUsage(List.of(new ModuleId(streamId, definition.id())));
     return ModuleStats.sumPartitions(
         definition,
-        PawlClient.await(client.callPartitions(streamId, request)).stream()
+        Futures.await(client.callPartitions(streamId, request)).stream()
             .flatMap(reply -> reply.modules().stream())
             .toList());
   }
 
   /** See {@link SetModuleConfig}. */
   public Deployment setModuleConfig(String tenant, String stream, String module, byte[] config) {
-    return callCatalog(new SetModuleConfig(tenant, stream, module, config));
+    return catalog.call(new SetModuleConfig(tenant, stream, module, config));
   }
 
   public ModuleConfig getModuleConfig(String tenant, String stream, String module) {
-    return callCatalog(new GetModuleConfig(tenant, stream, module));
+    return catalog.call(new GetModuleConfig(tenant, stream, module));
   }
 
   /** Like {@link #restoreVersion}, for a caller that does not need to know whether it acted. */
@@ -414,44 +384,29 @@ public final class Admin {
 
   /** See {@link RollBackModule}. */
   public Deployment restoreVersion(String tenant, String stream, String module, int version) {
-    return changeCatalog(
-        () -> {
-          int currentVersion = getModule(tenant, stream, module).getCurrentVersion().number();
-          return new RollBackModule(
-              tenant, stream, module, version, /* isForced= */ false, currentVersion);
-        });
+    return modules.restoreVersion(tenant, stream, module, version);
   }
 
   public ModuleDefinition getModule(String tenant, String stream, String module) {
-    return getModule(describeStream(tenant, stream), module);
-  }
-
-  private static ModuleDefinition getModule(StreamDefinition stream, String module) {
-    return stream.modules().stream()
-        .filter(candidate -> candidate.name().equals(module))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                createNotFound(
-                    "module '%s/%s/%s'".formatted(stream.tenant(), stream.name(), module)));
+    return names.getModule(tenant, stream, module);
   }
 
   public void removeModule(String tenant, String stream, String module) {
-    callCatalog(new RemoveModule(tenant, stream, module));
+    catalog.call(new RemoveModule(tenant, stream, module));
   }
 
   public StreamDefinition describeStream(String tenant, String stream) {
-    return callCatalog(new DescribeStream(tenant, stream));
+    return catalog.call(new DescribeStream(tenant, stream));
   }
 
   /** Lists a stream's slices, in the order of their hashes. It asks only their partitions. */
   public List<SliceStatus> listSlices(String tenant, String stream) {
-    return SliceStatus.fetchAll(client, findStreamId(tenant, stream));
+    return SliceStatus.fetchAll(client, names.findStreamId(tenant, stream));
   }
 
   /** Lists the streams of a tenant or, with a null tenant, all that the token can reach. */
   public List<StreamDefinition> listStreams(@Nullable String tenant) {
-    return callCatalog(new ListStreams(tenant)).streams();
+    return catalog.call(new ListStreams(tenant)).streams();
   }
 
   /**
@@ -463,21 +418,28 @@ public final class Admin {
   }
 
   public void removeStream(String tenant, String stream, boolean discardsForwarded) {
-    callCatalog(new RemoveStream(tenant, stream, /* checksForwarded= */ !discardsForwarded));
+    catalog.call(new RemoveStream(tenant, stream, /* checksForwarded= */ !discardsForwarded));
   }
 
   /** See {@link CreateSubscription}. */
   public Subscription createSubscription(int streamId, String name, boolean replacesDefault) {
-    return callCatalog(new CreateSubscription(streamId, name, replacesDefault));
+    return catalog.call(new CreateSubscription(streamId, name, replacesDefault));
   }
 
   /** Tells a subscription that the outputs of the cursor's shard are processed up to it. */
   public void commitCursor(int streamId, String subscription, Cursor cursor) {
-    new CursorCommitter(client, streamId, subscription).commitForeignCursor(cursor);
+    if (cursor.streamPartitions().max().orElse(0) > client.getRouting().getPartitionCount()) {
+      client.fetchPartitionCount();
+    }
+    new CursorCommitter(client, streamId, subscription)
+        .commitForeignCursor(
+            cursor.decodeSubscriptionId(subscription),
+            cursor.getSequencesByPartition(
+                client.getRouting().partitioner(), streamId, cursor.getShard()));
   }
 
   public List<Subscription> listSubscriptions(int streamId) {
-    return callCatalog(new ListSubscriptions(streamId)).subscriptions();
+    return catalog.call(new ListSubscriptions(streamId)).subscriptions();
   }
 
   /** Lists subscriptions with the outputs that they have not committed. */
@@ -489,7 +451,7 @@ public final class Admin {
       try {
         lag =
             isReachable
-                ? PawlClient.await(SubscriptionLag.measure(client, streamId, subscription.name()))
+                ? Futures.await(SubscriptionLag.measure(client, streamId, subscription.name()))
                 : null;
       } catch (PawlException e) {
         isReachable = !Retries.isRetriable(e.getCode());
@@ -511,44 +473,12 @@ public final class Admin {
   }
 
   public void deleteSubscription(int streamId, String name, boolean discardsUnread) {
-    changeCatalog(
-        () -> {
-          if (!discardsUnread) {
-            try {
-              requireNoSoleBacklog(streamId, name);
-            } catch (PawlException e) {
-              // The catalog knows whether an earlier request with this id has deleted it.
-              if (sharedChangeId == null || e.getCode() != ErrorCode.NOT_FOUND) {
-                throw e;
-              }
-            }
-          }
-          return new DeleteSubscription(streamId, name, /* checksUnread= */ !discardsUnread);
-        });
-  }
-
-  /** Before cluster version 3, this is the only check. */
-  private void requireNoSoleBacklog(int streamId, String name) {
-    long unreadBytes =
-        PawlClient.await(client.callPartitions(streamId, new GetSoleBacklog(streamId, name)))
-            .stream()
-            .mapToLong(SoleBacklog::sizeBytes)
-            .sum();
-    if (unreadBytes > 0) {
-      throw new PawlException(
-          ErrorCode.CONFIRMATION_REQUIRED,
-          ("only subscription %s retains %d bytes of outputs that it has not committed; read them,"
-                  + " create another subscription, or discard them with --discard-unread")
-              .formatted(name, unreadBytes));
-    }
+    subscriptions.deleteSubscription(streamId, name, discardsUnread);
   }
 
   /** Reads an instance linearizably, or fails with {@link ErrorCode#NOT_FOUND}. */
   public Instance getInstance(String tenant, String stream, String module, String key) {
-    return client.readStream(
-        tenant,
-        stream,
-        streamId -> call(getPartition(streamId, key), new GetInstance(streamId, module, key)));
+    return instances.getInstance(tenant, stream, module, key);
   }
 
   /**
@@ -558,13 +488,15 @@ public final class Admin {
    */
   public InstanceList listInstances(
       String tenant, String stream, String module, @Nullable String pageToken) {
-    return listings.listInstances(findStreamId(tenant, stream), module, pageToken);
+    Page<Instance> page =
+        listings.listInstances(names.findStreamId(tenant, stream), module, pageToken);
+    return new InstanceList(page.items(), page.nextPageToken());
   }
 
   /** Passes every instance of a module to {@code action}, reading a few partitions at a time. */
   public void forEachInstance(
       String tenant, String stream, String module, Consumer<Instance> action) {
-    listings.forEachInstance(findStreamId(tenant, stream), module, action);
+    listings.forEachInstance(names.findStreamId(tenant, stream), module, action);
   }
 
   /**
@@ -581,30 +513,7 @@ public final class Admin {
       String key,
       Change change,
       @Nullable Long ifGeneration) {
-    ModuleId target = findModuleId(tenant, stream, module);
-    int partition = getPartition(target.streamId(), key);
-    Long generation = ifGeneration;
-    if (generation == null && change != Change.EVICT) {
-      try {
-        generation =
-            call(partition, new GetInstance(target.streamId(), module, key, /* omitsState= */ true))
-                .generation();
-      } catch (PawlException e) {
-        if (idempotentChange == null || e.getCode() != ErrorCode.NOT_FOUND) {
-          throw e;
-        }
-        // The partition must return the first result, or remember this refusal.
-        generation = Long.MAX_VALUE;
-      }
-    }
-    var request =
-        new ChangeInstance(target.streamId(), module, key, change, generation, target.moduleId());
-    if (idempotentChange == null) {
-      call(partition, request);
-    } else {
-      var arguments = new ChangeInstance(target.streamId(), module, key, change, ifGeneration);
-      idempotentChange.applyChange(target.streamId(), partition, arguments, request);
-    }
+    instances.changeInstance(tenant, stream, module, key, change, ifGeneration);
   }
 
   /**
@@ -621,13 +530,7 @@ public final class Admin {
       String key,
       byte[] state,
       @Nullable Long ifGeneration) {
-    if (ifGeneration != null) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "a generation alone would let the put discard later messages; pass the etag that the read"
-              + " returned instead, as --if-etag, if_etag or to putInstanceIfEtag");
-    }
-    putState(tenant, stream, module, new InstanceState(key, state), null);
+    instances.putInstance(tenant, stream, module, key, state, ifGeneration);
   }
 
   /**
@@ -638,8 +541,7 @@ public final class Admin {
    */
   public void putInstanceIfEtag(
       String tenant, String stream, String module, String key, byte[] state, String ifEtag) {
-    Etag.checkCondition(ifEtag);
-    putState(tenant, stream, module, new InstanceState(key, state).withEtag(ifEtag), null);
+    instances.putInstanceIfEtag(tenant, stream, module, key, state, ifEtag);
   }
 
   /**
@@ -656,41 +558,14 @@ public final class Admin {
       byte[] state,
       long ifGeneration,
       String ifStateSha256) {
-    if (!ifStateSha256.matches("\\p{XDigit}{64}")) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT, "the state's SHA-256 must have 64 hexadecimal digits");
-    }
-    var condition = new StateCondition(ifGeneration, ifStateSha256.toLowerCase(Locale.ROOT));
-    putState(tenant, stream, module, new InstanceState(key, state), condition);
-  }
-
-  private void putState(
-      String tenant,
-      String stream,
-      String module,
-      InstanceState instance,
-      @Nullable StateCondition ifState) {
-    instance.checkSize();
-    StreamDefinition target = client.findStream(tenant, stream);
-    int streamId = target.id();
-    ModuleDefinition definition = getModule(target, module);
-    call(
-        getPartition(streamId, instance.key()),
-        new PartitionRequest.PutInstances(
-            streamId,
-            module,
-            List.of(instance),
-            // A node that would ignore the condition refuses this generation.
-            ifState == null && instance.ifEtag() == null ? null : Long.valueOf(0),
-            definition.id(),
-            definition.getCurrentVersion().layout(),
-            ifState));
+    instances.putInstanceIfUnchanged(
+        tenant, stream, module, key, state, ifGeneration, ifStateSha256);
   }
 
   /** Starts to do {@link #putInstance} for many keys. */
   public InstanceImport startImport(String tenant, String stream, String module) {
     StreamDefinition target = client.findStream(tenant, stream);
-    return new InstanceImport(client, target.id(), getModule(target, module));
+    return new InstanceImport(client, target.id(), names.getModule(target, module));
   }
 
   /**
@@ -702,7 +577,7 @@ public final class Admin {
   public void eraseKey(String tenant, String stream, String key) {
     KeyErasure.eraseKey(
         client,
-        new PartitionRequest.EraseKey(findStreamId(tenant, stream), key),
+        new PartitionRequest.EraseKey(names.findStreamId(tenant, stream), key),
         client.findTenantPartitions(tenant).withSlices());
   }
 
@@ -711,24 +586,17 @@ public final class Admin {
    * that does not convert the old layouts can then be deployed.
    */
   public MigrationCounts migrateInstances(String tenant, String stream, String module) {
-    return listings.migrateInstances(findModuleId(tenant, stream, module), module);
+    return listings.migrateInstances(names.findModuleId(tenant, stream, module), module);
   }
 
   /** Evicts every instance of a module, and returns their count. It converts none. */
   public long evictInstances(String tenant, String stream, String module) {
-    return listings.evictInstances(findModuleId(tenant, stream, module), module);
+    return listings.evictInstances(names.findModuleId(tenant, stream, module), module);
   }
 
   /** Executes an instance's retained history again, and compares it with what was recorded. */
   public Replay replayInstance(String tenant, String stream, String module, String key) {
-    int streamId = findStreamId(tenant, stream);
-    var request =
-        new ReplayInstance(streamId, module, key, ThreadLocalRandom.current().nextLong() | 1);
-    Replay replay;
-    do {
-      replay = call(getPartition(streamId, key), request);
-    } while (replay.isUnfinished());
-    return replay;
+    return history.replayInstance(tenant, stream, module, key);
   }
 
   /**
@@ -750,9 +618,9 @@ public final class Admin {
       String key,
       boolean isDryRun,
       RebuildConfig config) {
-    ModuleId target = findModuleId(tenant, stream, module);
+    ModuleId target = names.findModuleId(tenant, stream, module);
     return listings.rebuildInstance(
-        getPartition(target.streamId(), key),
+        names.getPartition(target.streamId(), key),
         new RebuildInstances(
             target.streamId(), module, key, isDryRun, Bytes.EMPTY, target.moduleId(), config));
   }
@@ -778,17 +646,26 @@ public final class Admin {
       boolean isDryRun,
       RebuildConfig config,
       Consumer<RebuildResult> action) {
-    return listings.rebuildInstances(
-        findModuleId(tenant, stream, module), module, isDryRun, config, action);
+    RebuildSummary[] summary = {RebuildSummary.EMPTY};
+    listings.rebuildInstances(
+        names.findModuleId(tenant, stream, module),
+        module,
+        isDryRun,
+        config,
+        result -> {
+          summary[0] = summary[0].add(result);
+          action.accept(result);
+        });
+    return summary[0];
   }
 
   /** Passes every dead letter of a stream to {@code action}, ordered by partition and sequence. */
   public void forEachDeadLetter(String tenant, String stream, Consumer<DeadLetter> action) {
-    int streamId = findStreamId(tenant, stream);
+    int streamId = names.findStreamId(tenant, stream);
     String pageToken = null;
     do {
-      DeadLetterList page = listings.listDeadLetters(streamId, pageToken);
-      page.deadLetters().forEach(action);
+      Page<DeadLetter> page = listings.listDeadLetters(streamId, pageToken);
+      page.items().forEach(action);
       pageToken = page.nextPageToken();
     } while (pageToken != null);
   }
@@ -797,7 +674,8 @@ public final class Admin {
    * Lists a page in the order of {@link #forEachDeadLetter}. The first has no {@code pageToken}.
    */
   public DeadLetterList listDeadLetters(String tenant, String stream, @Nullable String pageToken) {
-    return listings.listDeadLetters(findStreamId(tenant, stream), pageToken);
+    Page<DeadLetter> page = listings.listDeadLetters(names.findStreamId(tenant, stream), pageToken);
+    return new DeadLetterList(page.items(), page.nextPageToken());
   }
 
   /**
@@ -805,11 +683,11 @@ public final class Admin {
    * again, this fails with {@link ErrorCode#CALLBACK_TRAPPED}.
    */
   public void resubmitDeadLetter(String tenant, String stream, String id) {
-    removeDeadLetter(findStreamId(tenant, stream), id, /* isDiscarded= */ false);
+    removeDeadLetter(names.findStreamId(tenant, stream), id, /* isDiscarded= */ false);
   }
 
   public void discardDeadLetter(String tenant, String stream, String id) {
-    removeDeadLetter(findStreamId(tenant, stream), id, /* isDiscarded= */ true);
+    removeDeadLetter(names.findStreamId(tenant, stream), id, /* isDiscarded= */ true);
   }
 
   /**
@@ -822,12 +700,17 @@ public final class Admin {
       List<String> ids,
       boolean isDiscarded,
       DeadLetterListener listener) {
-    new DeadLetterRemoval(client, findStreamId(tenant, stream), ids, isDiscarded).run(listener);
+    new DeadLetterRemoval(client, names.findStreamId(tenant, stream), ids, isDiscarded)
+        .run(listener::onOutcome);
   }
 
   /** Lists a stream's named sources, by name. */
   public List<SourceStatus> listSources(String tenant, String stream) {
-    return new SourceAdmin(client, findStreamId(tenant, stream)).listSources();
+    return new SourceAdmin(client, names.findStreamId(tenant, stream))
+        .listSources().stream()
+            .map(SourceStatus::merge)
+            .sorted(Comparator.comparing(source -> source.name() == null ? "" : source.name()))
+            .toList();
   }
 
   /**
@@ -835,41 +718,29 @@ public final class Admin {
    * its producer first: whatever is sent under that name afterwards applies again.
    */
   public void deleteSource(String tenant, String stream, String name) {
-    new SourceAdmin(client, findStreamId(tenant, stream))
+    new SourceAdmin(client, names.findStreamId(tenant, stream))
         .deleteSource(Sources.getNamedId(name), "'" + name + "'");
   }
 
   /** Like {@link #deleteSource}, by {@link SourceStatus#id}. */
   public void deleteSourceById(String tenant, String stream, String id) {
-    new SourceAdmin(client, findStreamId(tenant, stream))
+    new SourceAdmin(client, names.findStreamId(tenant, stream))
         .deleteSource(SourceAdmin.parseId(id), "with id " + id);
   }
 
   /** Reads the recent guest log lines of all partitions, oldest first. */
   public List<LogLine> readLogs(String tenant, String stream) {
-    int streamId = findStreamId(tenant, stream);
-    return PawlClient.await(client.callPartitions(streamId, new ReadLogs(streamId))).stream()
-        .flatMap(reply -> reply.lines().stream())
-        .sorted(Comparator.comparingLong(LogLine::timeMillis))
-        .toList();
+    return logs.readLogs(tenant, stream);
   }
 
   /** Passes the lines of {@link #readLogs} to {@code action}, unsorted, and holds few at once. */
   public void forEachLogLine(String tenant, String stream, Consumer<LogLine> action) {
-    ReadLogs request = new ReadLogs(findStreamId(tenant, stream));
-    List<Integer> partitions = client.listPartitions(request.streamId());
-    for (int start = 0; start < partitions.size(); start += MAX_LOG_CALL_COUNT) {
-      client
-          .startCalls(
-              partitions.subList(start, Math.min(start + MAX_LOG_CALL_COUNT, partitions.size())),
-              request)
-          .forEach(reply -> PawlClient.await(reply).lines().forEach(action));
-    }
+    logs.forEachLogLine(tenant, stream, action);
   }
 
   /** Returns what a stream holds, summed over all partitions. */
   public StreamUsage getUsage(String tenant, String stream) {
-    int streamId = findStreamId(tenant, stream);
+    int streamId = names.findStreamId(tenant, stream);
     return getUsageByStreamId(streamId).getOrDefault(streamId, UsageRow.createEmptyUsage(streamId));
   }
 
@@ -879,19 +750,7 @@ public final class Admin {
    * fault.
    */
   public Map<Integer, StreamTotals> getTotals(@Nullable String tenant) {
-    return UsageRow.sumTotals(fetchTotals(tenant, /* includesHistory= */ false));
-  }
-
-  /** Returns each partition's reply. */
-  List<PartitionRequest.Totals> fetchTotals(@Nullable String tenant, boolean includesHistory) {
-    int tenantId = tenant == null ? Principal.ALL_TENANTS : getTenant(tenant).id();
-    List<Integer> partitions =
-        tenant == null
-            ? client.listPartitions(PartitionRequest.ALL_STREAMS)
-            : client.findTenantPartitions(tenant).withTotals();
-    return PawlClient.await(
-        PawlClient.collectResults(
-            client.startCalls(partitions, new GetTotals(tenantId, includesHistory))));
+    return UsageRow.sumTotals(usage.fetchTotals(tenant, /* includesHistory= */ false));
   }
 
   /**
@@ -899,25 +758,12 @@ public final class Admin {
    * all.
    */
   public List<UsageRow> listUsage(@Nullable String tenant) {
-    return UsageRow.fetchRows(this, tenant);
+    return UsageRow.fetchRows(this, tenant, usage.fetchTotals(tenant, /* includesHistory= */ true));
   }
 
   /** Sums the usage of one stream, or of each of {@link PartitionRequest#ALL_STREAMS}. */
   public Map<Integer, StreamUsage> getUsageByStreamId(int streamId) {
-    return PawlClient.await(client.callPartitions(streamId, new GetUsage(streamId))).stream()
-        .flatMap(reply -> reply.streams().stream())
-        .collect(Collectors.toMap(StreamUsage::streamId, usage -> usage, Admin::addUsage));
-  }
-
-  private static StreamUsage addUsage(StreamUsage left, StreamUsage right) {
-    return new StreamUsage(
-        left.streamId(),
-        left.instanceCount() + right.instanceCount(),
-        left.stateBytes() + right.stateBytes(),
-        left.timerCount() + right.timerCount(),
-        left.backlogBytes() + right.backlogBytes(),
-        left.deadLetterCount() + right.deadLetterCount(),
-        left.failedUpgradeCount() + right.failedUpgradeCount());
+    return usage.getUsageByStreamId(streamId);
   }
 
   private void removeDeadLetter(int streamId, String id, boolean isDiscarded) {
@@ -928,67 +774,5 @@ public final class Admin {
                 throw failure.toException();
               }
             });
-  }
-
-  private <R extends Record> R callCatalog(CatalogRequest<R> request) {
-    if (sharedChangeId == null || !request.isChange()) {
-      return call(Routing.CATALOG_GROUP, request);
-    }
-    ChangeId changeId = sharedChangeId.withNonce(sharedChangeId.nonce() ^ hashArguments(request));
-    return PawlClient.await(
-        client.callWithChangeId(Routing.CATALOG_GROUP, request, changeId, /* isShared= */ true));
-  }
-
-  /** Omits what a request has read or generated, which may differ in a repeat. */
-  private static long hashArguments(CatalogRequest<?> request) {
-    CatalogRequest<?> arguments = request;
-    if (request instanceof RollBackModule it) {
-      arguments = new RollBackModule(it.tenant(), it.stream(), it.module(), it.version());
-    } else if (request instanceof PromoteRollout it) {
-      arguments = new PromoteRollout(it.tenant(), it.stream(), it.module(), it.percent(), 0);
-    } else if (request instanceof AbortRollout it) {
-      arguments = new AbortRollout(it.tenant(), it.stream(), it.module(), 0);
-    } else if (request instanceof CreateToken it) {
-      arguments = new CreateToken(it.tenant(), it.role(), "", it.lifetimeMillis());
-    }
-    return IdempotentChange.hashRequest(new WireWriter(), arguments);
-  }
-
-  private ChangeId beginChange() {
-    return callCatalog(new CatalogRequest.BeginCatalogChange()).withNonce(RandomIds.createLong());
-  }
-
-  /**
-   * Begins a change before {@code createRequest} reads its target, so both mean the same object.
-   */
-  private <R extends Record> R changeCatalog(Supplier<CatalogRequest<R>> createRequest) {
-    if (sharedChangeId != null) {
-      return callCatalog(createRequest.get());
-    }
-    ChangeId changeId = beginChange();
-    return PawlClient.await(
-        client.callWithChangeId(
-            Routing.CATALOG_GROUP, createRequest.get(), changeId, /* isShared= */ false));
-  }
-
-  private <R extends Record> R call(int groupId, Request<R> request) {
-    return PawlClient.await(client.call(groupId, request));
-  }
-
-  private int findStreamId(String tenant, String stream) {
-    return client.findStream(tenant, stream).id();
-  }
-
-  private ModuleId findModuleId(String tenant, String stream, String module) {
-    StreamDefinition definition = client.findStream(tenant, stream);
-    return new ModuleId(definition.id(), getModule(definition, module).id());
-  }
-
-  private int getPartition(int streamId, String key) {
-    return client.getStreamRouting(streamId).getPartition(key);
-  }
-
-  private static PawlException createNotFound(String subject) {
-    return new PawlException(ErrorCode.NOT_FOUND, subject + " does not exist");
   }
 }

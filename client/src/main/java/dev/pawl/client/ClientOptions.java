@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.transport.ConnectionOptions;
 import dev.pawl.client.internal.transport.Dialer;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long a request is retried
  */
 public record ClientOptions(
-    List<String> addresses, String token, @Nullable Path caCertificate, Duration timeout) {
+    List<String> addresses, String token, @Nullable Path caCertificate, Duration timeout)
+    implements ConnectionOptions {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   public ClientOptions {

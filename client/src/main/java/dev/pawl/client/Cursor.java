@@ -13,6 +13,8 @@ import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -224,7 +226,7 @@ public final class Cursor {
   }
 
   /** Throws unless this cursor is of that stream, and covers that shard. */
-  public void requireScope(Partitioner partitioner, int streamId, Shard readShard) {
+  void requireScope(Partitioner partitioner, int streamId, Shard readShard) {
     if (scope != computeScope(partitioner, streamId)) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "the cursor belongs to another stream or cluster");
@@ -234,6 +236,17 @@ public final class Cursor {
           "the cursor belongs to shard %s, which does not contain shard %s"
               .formatted(shard, readShard));
     }
+  }
+
+  /** Returns the positions in {@code readShard}, after {@link #requireScope}. */
+  Map<Integer, Long> getSequencesByPartition(
+      Partitioner partitioner, int streamId, Shard readShard) {
+    requireScope(partitioner, streamId, readShard);
+    Map<Integer, Long> sequencesByPartition = new LinkedHashMap<>();
+    streamPartitions()
+        .filter(readShard::hasPartition)
+        .forEach(partition -> sequencesByPartition.put(partition, getSequence(partition)));
+    return sequencesByPartition;
   }
 
   static int computeScope(Partitioner partitioner, int streamId) {

@@ -1,7 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.client.SendResult.SendFuture;
 import dev.pawl.client.internal.producer.EphemeralSourceState;
-import dev.pawl.client.internal.producer.SendFuture;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -2,6 +2,8 @@ package dev.pawl.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
@@ -56,7 +58,7 @@ public final class InstanceImport {
     CompletableFuture<?> lastCall = CompletableFuture.allOf();
   }
 
-  private final PawlClient client;
+  private final ClusterClient client;
   private final int streamId;
   private final ModuleDefinition module;
   private final StreamRouting routing;
@@ -68,7 +70,7 @@ public final class InstanceImport {
   private long addedCount;
   private long conflictCount;
 
-  InstanceImport(PawlClient client, int streamId, ModuleDefinition module) {
+  InstanceImport(ClusterClient client, int streamId, ModuleDefinition module) {
     this.client = client;
     this.streamId = streamId;
     this.module = module;
@@ -173,7 +175,7 @@ public final class InstanceImport {
   /** A batch's own error says that it had no effect, which is not true of the whole import. */
   private void awaitBatch(CompletableFuture<?> call) {
     try {
-      PawlClient.await(call);
+      Futures.await(call);
     } catch (PawlException e) {
       boolean mayHaveEffect = false;
       for (Batches batches : batchesByPartition.values()) {

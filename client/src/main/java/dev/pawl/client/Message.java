@@ -1,6 +1,6 @@
 package dev.pawl.client;
 
-import dev.pawl.client.internal.producer.SequencedSend;
+import dev.pawl.client.internal.message.OutgoingMessage;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Utf8;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A key and a payload, as views of the caller's arrays. A send copies them, so the message and its
  * arrays can be reused as soon as it returns.
  */
-public final class Message {
+public final class Message implements OutgoingMessage {
   private byte[] key = Bytes.EMPTY;
   private int keyOffset;
   private int keyLength;
@@ -51,6 +51,7 @@ public final class Message {
   }
 
   /** Returns why a cluster would refuse this message for its size, or null if it would not. */
+  @Override
   public @Nullable Failure checkLimits() {
     if (keyLength > Limits.MAX_KEY_BYTES) {
       return createTooLarge("key", keyLength, Limits.MAX_KEY_BYTES);
@@ -61,6 +62,7 @@ public final class Message {
   }
 
   /** Adds the key, the payload and their lengths to a checksum. */
+  @Override
   public void updateChecksum(CRC32C checksum) {
     for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
       checksum.update(keyLength >>> shift);
@@ -70,10 +72,12 @@ public final class Message {
     checksum.update(payload, payloadOffset, payloadLength);
   }
 
+  @Override
   public int getPartition(StreamRouting routing) {
     return routing.getPartition(key, keyOffset, keyLength);
   }
 
+  @Override
   public long computeKeyHash(StreamRouting routing) {
     return routing.computeKeyHash(key, keyOffset, keyLength);
   }
@@ -90,14 +94,17 @@ public final class Message {
     payload = key;
   }
 
+  @Override
   public void write(WireWriter writer) {
     writer.writeSized(key, keyOffset, keyLength).writeSized(payload, payloadOffset, payloadLength);
   }
 
-  public void writeSequenced(WireWriter writer, int headerOffset, SequencedSend send) {
+  @Override
+  public void writeSequenced(
+      WireWriter writer, int headerOffset, long sequenceEpoch, long previousSequenceEpoch) {
     writer.writeSized(key, keyOffset, keyLength);
     MessageCursor.beginSequencedPayload(
-            writer, headerOffset, send.sequenceEpoch, send.previousSequenceEpoch, payloadLength)
+            writer, headerOffset, sequenceEpoch, previousSequenceEpoch, payloadLength)
         .writeRaw(payload, payloadOffset, payloadLength);
   }
 

@@ -1,7 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.client.SendResult.SendFuture;
 import dev.pawl.client.internal.producer.NamedSourceState;
-import dev.pawl.client.internal.producer.SendFuture;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.routing.StreamRouting;

@@ -8,6 +8,8 @@ import dev.pawl.client.internal.consumer.CursorCommitter;
 import dev.pawl.client.internal.consumer.PageAccount;
 import dev.pawl.client.internal.consumer.ReadPacer;
 import dev.pawl.client.internal.consumer.SharedWatch;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.Scheduler;
 import dev.pawl.client.internal.transport.StreamResolver;
@@ -114,7 +116,7 @@ public final class OutputConsumer implements AutoCloseable {
     }
   }
 
-  private final PawlClient client;
+  private final ClusterClient client;
   private final Scheduler scheduler;
   private final ConsumerOptions options;
   private final int scope;
@@ -139,12 +141,11 @@ public final class OutputConsumer implements AutoCloseable {
   private int unfinishedPartitionCount;
   private volatile boolean isClosed;
 
-  OutputConsumer(
-      PawlClient client, StreamResolver streams, Scheduler scheduler, ConsumerOptions options) {
+  OutputConsumer(ClusterClient client, ConsumerOptions options) {
     this.client = client;
-    this.scheduler = scheduler;
+    scheduler = client.getScheduler();
     this.options = options;
-    this.streams = streams;
+    streams = client.getStreamResolver();
     Partitioner partitioner = client.getRouting().partitioner();
     scope = Cursor.computeScope(partitioner, options.streamId());
     Cursor cursor = options.cursor();
@@ -158,7 +159,7 @@ public final class OutputConsumer implements AutoCloseable {
             ? partitions.cardinality()
             : 0;
     pacer = new ReadPacer(partitions.cardinality());
-    account = new PageAccount(options.budget());
+    account = new PageAccount(options.budget()::tryAcquire, options.budget()::release);
     String subscription = options.subscription();
     committer =
         subscription == null ? null : new CursorCommitter(client, options.streamId(), subscription);
@@ -371,7 +372,7 @@ public final class OutputConsumer implements AutoCloseable {
 
   /** Tells the subscription that every returned output is processed, and waits for the answer. */
   public void commit() {
-    PawlClient.await(commitAsync(getCursor()));
+    Futures.await(commitAsync(getCursor()));
   }
 
   /** Tells the subscription that every output up to {@code cursor} is processed. */
@@ -379,7 +380,9 @@ public final class OutputConsumer implements AutoCloseable {
     if (committer == null) {
       throw new IllegalStateException("a consumer without a subscription cannot commit");
     }
-    return committer.commit(cursor, options.shard());
+    return committer.commit(
+        cursor.getSequencesByPartition(
+            client.getRouting().partitioner(), options.streamId(), options.shard()));
   }
 
   /** Stops reading. It commits nothing. */

@@ -9,6 +9,8 @@ import dev.pawl.client.internal.producer.SequencedSourceState;
 import dev.pawl.client.internal.producer.SourceEpochs;
 import dev.pawl.client.internal.producer.SourceOpen;
 import dev.pawl.client.internal.producer.SourcePartitionPool;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.StreamResolver;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -23,15 +25,14 @@ import java.util.concurrent.CompletableFuture;
  * thread. Thread-safe; above about a million messages per second, use several producers.
  */
 public final class Producer implements AutoCloseable {
-  private final PawlClient client;
+  private final ClusterClient client;
   private final Sender sender;
   private final StreamResolver streams;
   private final SourcePartitionPool batchSourcePartitions;
 
-  Producer(
-      PawlClient client, StreamResolver streams, SourceEpochs epochs, ProducerOptions options) {
+  Producer(ClusterClient client, SourceEpochs epochs, ProducerOptions options) {
     this.client = client;
-    this.streams = streams;
+    streams = client.getStreamResolver();
     sender = new Sender(streams, epochs, options);
     batchSourcePartitions = new SourcePartitionPool(sender, options);
     sender.start();
@@ -76,7 +77,7 @@ public final class Producer implements AutoCloseable {
    * that name. It fails if a partition stays unavailable for the client's timeout.
    */
   public NamedSource openSource(int streamId, String name) {
-    return PawlClient.await(openSourceAsync(streamId, name));
+    return Futures.await(openSourceAsync(streamId, name));
   }
 
   /** Like {@link #openSource}, without blocking. */
@@ -151,7 +152,8 @@ public final class Producer implements AutoCloseable {
   public CompletableFuture<List<SendResult>> sendBatch(List<StreamMessage> messages) {
     messages.forEach(next -> requireWithinLimits(next.message()));
     return new PooledBatch(sender, batchSourcePartitions, messages, client.findDelegation())
-        .submit();
+        .submit()
+        .thenApply(SendResult::convertAll);
   }
 
   /**
@@ -168,7 +170,8 @@ public final class Producer implements AutoCloseable {
       int streamId, String idempotencyKey, List<Message> messages) {
     messages.forEach(Producer::requireWithinLimits);
     return new IdempotentSource(sender, streams.getRouting(streamId), idempotencyKey, messages)
-        .sendBatch(client);
+        .sendBatch(client)
+        .thenApply(SendResult::convertAll);
   }
 
   /** Waits until no send is pending and every callback has run. Not for use in a callback. */

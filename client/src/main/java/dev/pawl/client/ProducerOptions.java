@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.producer.SenderOptions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
@@ -15,7 +16,8 @@ import java.time.Duration;
  *     delivery timeout, which suits bulk loads, instead of being reported at once
  */
 public record ProducerOptions(
-    Duration deliveryTimeout, long bufferBytes, Duration maxLinger, boolean retriesQuotaRefusals) {
+    Duration deliveryTimeout, long bufferBytes, Duration maxLinger, boolean retriesQuotaRefusals)
+    implements SenderOptions {
   /** Leaves a margin within the retention of an ephemeral source's mark. */
   public static final Duration MAX_DELIVERY_TIMEOUT =
       Duration.ofMillis(Sources.EPHEMERAL_RETENTION_MILLIS / 2);

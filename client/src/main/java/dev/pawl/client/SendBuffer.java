@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.message.SendListener;
 import dev.pawl.client.internal.producer.Sender;
 import dev.pawl.client.internal.producer.SequencedSend;
 import dev.pawl.client.internal.producer.Source;
@@ -23,7 +24,7 @@ public final class SendBuffer implements AutoCloseable {
     Source source;
 
     @SuppressWarnings("NullAway.Init")
-    SendCallback callback;
+    SendListener callback;
 
     int partition;
     long sequence;
@@ -130,7 +131,7 @@ public final class SendBuffer implements AutoCloseable {
       long sequence,
       int checksum,
       Message message,
-      SendCallback entryCallback,
+      SendListener entryCallback,
       long tag) {
     if (source.sender != sender) {
       throw new IllegalArgumentException("the source belongs to another producer than this buffer");

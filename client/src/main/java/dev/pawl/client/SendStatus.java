@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.message.SendOutcome;
+
 /** How a send ended. */
 public enum SendStatus {
   /** The message is applied, and durable on a majority of replicas. */
@@ -10,6 +12,15 @@ public enum SendStatus {
   REJECTED,
   /** An attempt got no definite answer. The message is applied once or not at all. */
   UNKNOWN;
+
+  static SendStatus of(SendOutcome outcome) {
+    return switch (outcome) {
+      case APPLIED -> APPLIED;
+      case DUPLICATE -> DUPLICATE;
+      case REJECTED -> REJECTED;
+      case UNKNOWN -> UNKNOWN;
+    };
+  }
 
   public boolean isAcknowledged() {
     return this == APPLIED || this == DUPLICATE;

@@ -1,6 +1,6 @@
 package dev.pawl.client;
 
-import dev.pawl.client.internal.producer.SendFuture;
+import dev.pawl.client.SendResult.SendFuture;
 import dev.pawl.client.internal.producer.SequencedSourceState;
 import dev.pawl.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;

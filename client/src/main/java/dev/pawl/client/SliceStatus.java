@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
@@ -14,16 +16,16 @@ import org.jspecify.annotations.Nullable;
 public record SliceStatus(SliceMap.Slice slice, @Nullable Long instanceCount) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  static List<SliceStatus> fetchAll(PawlClient client, int streamId) {
-    return PawlClient.await(
-        PawlClient.collectResults(
+  static List<SliceStatus> fetchAll(ClusterClient client, int streamId) {
+    return Futures.await(
+        Futures.collectResults(
             client.getStreamRouting(streamId).slices().listSlices().stream()
                 .map(slice -> fetchStatus(client, streamId, slice))
                 .toList()));
   }
 
   private static CompletableFuture<SliceStatus> fetchStatus(
-      PawlClient client, int streamId, SliceMap.Slice slice) {
+      ClusterClient client, int streamId, SliceMap.Slice slice) {
     return client
         .call(slice.partition(), new GetUsage(streamId), client.extendTimeout(TIMEOUT))
         .thenApply(

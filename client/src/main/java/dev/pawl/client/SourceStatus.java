@@ -1,6 +1,10 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.PartitionRequest.ListedSource;
 import dev.pawl.protocol.Sources;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param highestSequence of any applied message, or {@link Sources#NO_SEQUENCE}
  */
 public record SourceStatus(String id, @Nullable String name, int markCount, long highestSequence) {
-  public SourceStatus merge(SourceStatus other) {
+  /** {@code marks} has one element for each partition that knows the source, and at least one. */
+  static SourceStatus merge(List<ListedSource> marks) {
     return new SourceStatus(
-        id,
-        name == null ? other.name : name,
-        markCount + other.markCount,
-        Math.max(highestSequence, other.highestSequence));
+        HexFormat.of().toHexDigits(marks.get(0).sourceId()),
+        marks.stream().flatMap(mark -> Stream.ofNullable(mark.name())).findFirst().orElse(null),
+        marks.size(),
+        marks.stream().mapToLong(ListedSource::sequence).max().orElseThrow());
   }
 }

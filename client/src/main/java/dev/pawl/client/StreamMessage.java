@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.message.BatchEntry;
 import dev.pawl.protocol.Sources;
 
 /**
@@ -8,7 +9,8 @@ import dev.pawl.protocol.Sources;
  * @param sequenceEpoch 0 unless the message has a sequence
  * @param sequence as for a {@link SequencedSource}, or {@link Sources#NO_SEQUENCE}
  */
-public record StreamMessage(int streamId, long sequenceEpoch, long sequence, Message message) {
+public record StreamMessage(int streamId, long sequenceEpoch, long sequence, Message message)
+    implements BatchEntry {
   public StreamMessage {
     if (sequence < Sources.NO_SEQUENCE) {
       throw new IllegalArgumentException("sequence " + sequence + " must not be negative");
@@ -26,6 +28,7 @@ public record StreamMessage(int streamId, long sequenceEpoch, long sequence, Mes
     this(streamId, Sources.NO_SEQUENCE, message);
   }
 
+  @Override
   public boolean hasSequence() {
     return sequence != Sources.NO_SEQUENCE;
   }

@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.LagPage;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
@@ -15,9 +17,10 @@ import java.util.concurrent.CompletableFuture;
 public record SubscriptionLag(long pendingCount, long pendingBytes, long oldestPendingAgeMillis) {
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
 
-  static CompletableFuture<SubscriptionLag> measure(PawlClient client, int streamId, String name) {
+  static CompletableFuture<SubscriptionLag> measure(
+      ClusterClient client, int streamId, String name) {
     MeasureLag request = new MeasureLag(streamId, name, PartitionRequest.STORED_CURSOR);
-    return PawlClient.collectResults(
+    return Futures.collectResults(
             client.listPartitions(streamId).stream()
                 .map(partition -> measurePartition(client, partition, request, Long.MAX_VALUE))
                 .toList())
@@ -26,7 +29,7 @@ public record SubscriptionLag(long pendingCount, long pendingBytes, long oldestP
 
   /** It ends at the output that was newest at the first page, even if others keep arriving. */
   private static CompletableFuture<SubscriptionLag> measurePartition(
-      PawlClient client, int partition, MeasureLag request, long endSequence) {
+      ClusterClient client, int partition, MeasureLag request, long endSequence) {
     return client
         .call(partition, request, PAGE_TIMEOUT)
         .thenCompose(

@@ -29,8 +29,7 @@ public record UsageRow(
     StreamTotals totals,
     @Nullable Long historyStartMillis) {
   /** Lists the rows of one tenant or, if {@code tenant} is null, of all. */
-  static List<UsageRow> fetchRows(Admin admin, @Nullable String tenant) {
-    List<Totals> replies = admin.fetchTotals(tenant, /* includesHistory= */ true);
+  static List<UsageRow> fetchRows(Admin admin, @Nullable String tenant, List<Totals> replies) {
     Map<Integer, StreamTotals> totalsByStreamId = new HashMap<>(sumTotals(replies));
     Map<Integer, Long> startMillisByStreamId =
         replies.stream()

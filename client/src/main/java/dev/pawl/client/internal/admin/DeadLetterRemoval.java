@@ -2,8 +2,7 @@ package dev.pawl.client.internal.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.Admin;
-import dev.pawl.client.PawlClient;
+import dev.pawl.client.internal.transport.ClusterClient;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.ErrorCode;
@@ -18,6 +17,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +30,15 @@ public final class DeadLetterRemoval {
   private static final Set<ErrorCode> ACCESS_ERRORS =
       Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.PERMISSION_DENIED);
 
-  private final PawlClient client;
+  private final ClusterClient client;
   private final int streamId;
   private final boolean isDiscarded;
   private final Map<Integer, Queue<String>> idsByPartition = new HashMap<>();
   private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
 
   /** Throws if an id is malformed, before any has been used. */
-  public DeadLetterRemoval(PawlClient client, int streamId, List<String> ids, boolean isDiscarded) {
+  public DeadLetterRemoval(
+      ClusterClient client, int streamId, List<String> ids, boolean isDiscarded) {
     this.client = client;
     this.streamId = streamId;
     this.isDiscarded = isDiscarded;
@@ -57,13 +58,13 @@ public final class DeadLetterRemoval {
     }
   }
 
-  public void run(Admin.DeadLetterListener listener) {
+  public void run(BiConsumer<String, @Nullable Failure> listener) {
     idsByPartition.forEach((partition, ids) -> startRequest(partition, ids.element()));
     for (int activeCount = idsByPartition.size(); activeCount > 0; ) {
       Answer answer = takeAnswer();
       Queue<String> ids = requireNonNull(idsByPartition.get(answer.partition()));
       Failure failure = answer.failure();
-      listener.onOutcome(ids.remove(), failure);
+      listener.accept(ids.remove(), failure);
       // Each further request would take the whole timeout, and might overtake the last one.
       if (failure != null
           && (Retries.isRetriable(failure.code()) || failure.code() == ErrorCode.OUTCOME_UNKNOWN)) {
@@ -72,11 +73,11 @@ public final class DeadLetterRemoval {
                 ErrorCode.UNAVAILABLE,
                 "not attempted, because partition " + answer.partition() + " failed");
         while (!ids.isEmpty()) {
-          listener.onOutcome(ids.remove(), skipped);
+          listener.accept(ids.remove(), skipped);
         }
       }
       while (failure != null && ACCESS_ERRORS.contains(failure.code()) && !ids.isEmpty()) {
-        listener.onOutcome(ids.remove(), failure);
+        listener.accept(ids.remove(), failure);
       }
       if (ids.isEmpty()) {
         activeCount--;

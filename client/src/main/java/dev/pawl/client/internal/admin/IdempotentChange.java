@@ -1,9 +1,8 @@
 package dev.pawl.client.internal.admin;
 
-import static dev.pawl.client.PawlClient.await;
+import static dev.pawl.client.internal.transport.Futures.await;
 
-import dev.pawl.client.Admin;
-import dev.pawl.client.PawlClient;
+import dev.pawl.client.internal.transport.ClusterClient;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secret keeps other tenants from computing the nonce, under which they could store a result
  */
-public record IdempotentChange(PawlClient client, String idempotencyKey, String secret) {
+public record IdempotentChange(ClusterClient client, String idempotencyKey, String secret) {
   /** Precedes every position, so a partition returns the first result or refuses the change. */
   private static final long LOOKUP_POSITION = -1;
 
@@ -42,7 +41,7 @@ public record IdempotentChange(PawlClient client, String idempotencyKey, String 
     callPartition(partition, request, changeId);
   }
 
-  /** See {@link Admin#applyOnce}. The steps have no identity, so a repeat runs none of them. */
+  /** See {@code Admin.applyOnce}. The steps have no identity, so a repeat runs none of them. */
   public <R> @Nullable R applySteps(
       int streamId,
       byte[] arguments,

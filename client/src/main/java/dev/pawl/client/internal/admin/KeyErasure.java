@@ -1,6 +1,7 @@
 package dev.pawl.client.internal.admin;
 
-import dev.pawl.client.PawlClient;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.ForwardedCount;
@@ -17,13 +18,13 @@ public final class KeyErasure {
   private KeyErasure() {}
 
   /** {@code senders} must include the partitions of all of the tenant's streams. */
-  public static void eraseKey(PawlClient client, EraseKey request, List<Integer> senders) {
+  public static void eraseKey(ClusterClient client, EraseKey request, List<Integer> senders) {
     int streamId = request.streamId();
     int owner = client.getStreamRouting(streamId).getPartition(request.encodeKey());
 
     List<ForwardedCount> counts =
-        PawlClient.await(
-            PawlClient.collectResults(
+        Futures.await(
+            Futures.collectResults(
                 client.startCalls(senders, new CountForwarded(streamId, owner))));
     var senderErasures =
         IntStream.range(0, counts.size())
@@ -31,9 +32,9 @@ public final class KeyErasure {
             .mapToObj(index -> client.call(senders.get(index), request))
             .toList();
     String partialEffect = "the key may be erased in only some partitions, so repeat the erasure";
-    PawlClient.await(PawlClient.collectEffects(senderErasures, partialEffect));
+    Futures.await(Futures.collectEffects(senderErasures, partialEffect));
     try {
-      PawlClient.await(client.call(owner, request));
+      Futures.await(client.call(owner, request));
     } catch (PawlException e) {
       throw senderErasures.isEmpty() ? e : e.toUnknownOutcome(partialEffect);
     }

@@ -2,11 +2,8 @@ package dev.pawl.client.internal.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.Admin;
-import dev.pawl.client.Admin.DeadLetterList;
-import dev.pawl.client.Admin.InstanceList;
-import dev.pawl.client.PawlClient;
-import dev.pawl.client.RebuildSummary;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
@@ -44,8 +41,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the pages of a stream's partitions into one listing, for {@link Admin}. Thread-safe. */
+/** Joins the pages of a stream's partitions into one listing, for {@code Admin}. Thread-safe. */
 public final class Listings {
+  /** {@code nextPageToken} is null after the last page. */
+  public record Page<T>(List<T> items, @Nullable String nextPageToken) {}
+
   private record DeadLetterPosition(int partition, long sequence) {}
 
   private record PageToken(int partition, byte[] position) {}
@@ -62,9 +62,9 @@ public final class Listings {
 
   private static final int INSTANCE_OVERHEAD_BYTES = 256;
 
-  private final PawlClient client;
+  private final ClusterClient client;
 
-  public Listings(PawlClient client) {
+  public Listings(ClusterClient client) {
     this.client = client;
   }
 
@@ -109,7 +109,7 @@ public final class Listings {
   public Rebuilt rebuildInstance(int partition, RebuildInstances request) {
     RebuildPage page = new RebuildPage(List.of(), Bytes.EMPTY);
     while (page.results().isEmpty()) {
-      page = PawlClient.await(client.call(partition, request.withPageToken(page.nextPageToken())));
+      page = Futures.await(client.call(partition, request.withPageToken(page.nextPageToken())));
       requireConfigSupport(request.config(), page);
     }
     if (page.results().get(0) instanceof NotRebuilt refusal) {
@@ -118,14 +118,12 @@ public final class Listings {
     return (Rebuilt) page.results().get(0);
   }
 
-  public RebuildSummary rebuildInstances(
+  public void rebuildInstances(
       ModuleId target,
       String module,
       boolean isDryRun,
       RebuildConfig config,
       Consumer<RebuildResult> action) {
-    AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
-
     forEachPage(
         target.streamId(),
         new RebuildInstances(
@@ -133,14 +131,7 @@ public final class Listings {
             ::withPageToken,
         page -> requireConfigSupport(config, page).nextPageToken(),
         isDryRun ? null : "the rebuild stopped, and may have replaced some instances",
-        page -> {
-          for (RebuildResult result : page.results()) {
-            summary.updateAndGet(counts -> counts.add(result));
-            action.accept(result);
-          }
-        });
-
-    return requireNonNull(summary.get());
+        page -> page.results().forEach(action));
   }
 
   /** A partition's first page has no effect, so a node that ignores the choice rebuilds nothing. */
@@ -176,11 +167,11 @@ public final class Listings {
       PageRead<P> read = reads.remove();
       P page;
       try {
-        page = PawlClient.await(read.page());
+        page = Futures.await(read.page());
       } catch (PawlException e) {
         throw partialEffect != null
                 && (hasPage
-                    || reads.stream().anyMatch(other -> PawlClient.mayHaveEffect(other.page())))
+                    || reads.stream().anyMatch(other -> Futures.mayHaveEffect(other.page())))
             ? e.toUnknownOutcome(partialEffect)
             : e;
       }
@@ -192,7 +183,7 @@ public final class Listings {
     }
   }
 
-  public DeadLetterList listDeadLetters(int streamId, @Nullable String pageToken) {
+  public Page<DeadLetter> listDeadLetters(int streamId, @Nullable String pageToken) {
     BitSet partitions = getPartitions(streamId);
     DeadLetterPosition next =
         pageToken == null
@@ -205,10 +196,10 @@ public final class Listings {
         new ReadAhead<>(partitions, new ListDeadLetters(streamId, 0));
     while (next.partition() > 0) {
       if (sizeBytes >= DEAD_LETTER_PAGE_BYTES) {
-        return new DeadLetterList(deadLetters, TextCodec.encode(DeadLetterPosition.class, next));
+        return new Page<>(deadLetters, TextCodec.encode(DeadLetterPosition.class, next));
       }
       List<DeadLetter> page =
-          PawlClient.await(
+          Futures.await(
                   next.sequence() == 0
                       ? firstPages.take(next.partition())
                       : client.call(
@@ -223,10 +214,10 @@ public final class Listings {
               ? new DeadLetterPosition(partitions.nextSetBit(next.partition() + 1), 0)
               : new DeadLetterPosition(next.partition(), page.get(page.size() - 1).sequence());
     }
-    return new DeadLetterList(deadLetters, null);
+    return new Page<>(deadLetters, null);
   }
 
-  public InstanceList listInstances(int streamId, String module, @Nullable String pageToken) {
+  public Page<Instance> listInstances(int streamId, String module, @Nullable String pageToken) {
     BitSet partitions = getPartitions(streamId);
     PageToken next =
         pageToken == null
@@ -239,10 +230,10 @@ public final class Listings {
     long sizeBytes = 0;
     while (next.partition() > 0) {
       if (sizeBytes >= INSTANCE_PAGE_BYTES) {
-        return new InstanceList(instances, TextCodec.encode(PageToken.class, next));
+        return new Page<>(instances, TextCodec.encode(PageToken.class, next));
       }
       InstancePage page =
-          PawlClient.await(
+          Futures.await(
               next.position().length == 0
                   ? firstPages.take(next.partition())
                   : client.call(
@@ -257,7 +248,7 @@ public final class Listings {
               position.length == 0 ? partitions.nextSetBit(next.partition() + 1) : next.partition(),
               position);
     }
-    return new InstanceList(instances, null);
+    return new Page<>(instances, null);
   }
 
   private BitSet getPartitions(int streamId) {

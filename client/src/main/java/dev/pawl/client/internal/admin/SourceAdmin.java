@@ -1,8 +1,7 @@
 package dev.pawl.client.internal.admin;
 
-import dev.pawl.client.Admin;
-import dev.pawl.client.PawlClient;
-import dev.pawl.client.SourceStatus;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
 import dev.pawl.protocol.ErrorCode;
@@ -15,13 +14,12 @@ import dev.pawl.protocol.PartitionRequest.OpenedMarks;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Lists and deletes the named sources of a stream, for {@link Admin}. */
-public record SourceAdmin(PawlClient client, int streamId) {
+/** Lists and deletes the named sources of a stream, for {@code Admin}. */
+public record SourceAdmin(ClusterClient client, int streamId) {
   /** Neither a source nor an open has this value. */
   private static final long UNUSED = 1;
 
@@ -33,28 +31,24 @@ public record SourceAdmin(PawlClient client, int streamId) {
     return HexFormat.fromHexDigitsToLong(id);
   }
 
-  public List<SourceStatus> listSources() {
-    List<SourceStatus> sources = new ArrayList<>();
-    TreeMap<Long, SourceStatus> page = listPage(Long.MIN_VALUE);
+  /** Returns, for each source, what each partition has stored about it. */
+  public List<List<ListedSource>> listSources() {
+    List<List<ListedSource>> sources = new ArrayList<>();
+    TreeMap<Long, List<ListedSource>> page = listPage(Long.MIN_VALUE);
     sources.addAll(page.values());
     while (page.size() == ListSources.PAGE_SIZE) {
       page = listPage(page.lastKey());
       sources.addAll(page.values());
     }
-    sources.sort(Comparator.comparing(source -> source.name() == null ? "" : source.name()));
     return sources;
   }
 
-  private TreeMap<Long, SourceStatus> listPage(long afterId) {
-    TreeMap<Long, SourceStatus> page = new TreeMap<>();
+  private TreeMap<Long, List<ListedSource>> listPage(long afterId) {
+    TreeMap<Long, List<ListedSource>> page = new TreeMap<>();
     for (ListedSources reply :
-        PawlClient.await(client.callPartitions(streamId, new ListSources(streamId, afterId)))) {
+        Futures.await(client.callPartitions(streamId, new ListSources(streamId, afterId)))) {
       for (ListedSource source : reply.sources()) {
-        String id = HexFormat.of().toHexDigits(source.sourceId());
-        page.merge(
-            source.sourceId(),
-            new SourceStatus(id, source.name(), 1, source.sequence()),
-            SourceStatus::merge);
+        page.computeIfAbsent(source.sourceId(), id -> new ArrayList<>()).add(source);
       }
     }
     while (page.size() > ListSources.PAGE_SIZE) {
@@ -81,8 +75,8 @@ public record SourceAdmin(PawlClient client, int streamId) {
     String partialEffect =
         "source %s may be fenced or deleted in only some partitions".formatted(description);
     List<OpenedMarks> fenced =
-        PawlClient.await(
-            PawlClient.collectEffects(
+        Futures.await(
+            Futures.collectEffects(
                 client.startCalls(
                     client.listPartitions(streamId),
                     new OpenMarks(streamId, sourceId, epoch, null)),
@@ -99,8 +93,7 @@ public record SourceAdmin(PawlClient client, int streamId) {
     }
     try {
       tryReleaseStart(sourceId);
-      PawlClient.await(
-          client.callPartitions(streamId, new DeleteSource(streamId, sourceId, epoch)));
+      Futures.await(client.callPartitions(streamId, new DeleteSource(streamId, sourceId, epoch)));
     } catch (PawlException e) {
       throw e.toUnknownOutcome(partialEffect);
     }
@@ -109,7 +102,7 @@ public record SourceAdmin(PawlClient client, int streamId) {
   /** Returns whether a Kafka source had stored where this recreated stream starts. */
   private boolean tryReleaseStart(long sourceId) {
     try {
-      return PawlClient.await(
+      return Futures.await(
               client.call(Routing.CATALOG_GROUP, new ReleaseSourceStart(streamId, sourceId)))
           .exists();
     } catch (PawlException e) {
@@ -124,10 +117,10 @@ public record SourceAdmin(PawlClient client, int streamId) {
   private List<OpenedMarks> readMarks(long sourceId) {
     try {
       // A token that may not delete must not fence a producer either.
-      PawlClient.await(
+      Futures.await(
           client.call(
               client.listPartitions(streamId).get(0), new DeleteSource(streamId, UNUSED, UNUSED)));
-      return PawlClient.await(
+      return Futures.await(
           client.callPartitions(streamId, new OpenMarks(streamId, sourceId, UNUSED, null)));
     } catch (PawlException e) {
       throw Retries.describeUnsent(e).toException();

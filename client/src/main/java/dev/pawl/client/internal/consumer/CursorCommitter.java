@@ -2,9 +2,8 @@ package dev.pawl.client.internal.consumer;
 
 import static dev.pawl.protocol.PartitionRequest.UNCHECKED;
 
-import dev.pawl.client.Cursor;
-import dev.pawl.client.PawlClient;
-import dev.pawl.client.Shard;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.Subscriptions;
 import dev.pawl.protocol.ErrorCode;
@@ -13,7 +12,6 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.Subscription;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Commits cursors to one subscription, in the partitions where they have advanced. Thread-safe. */
 public final class CursorCommitter {
-  private final PawlClient client;
+  private final ClusterClient client;
   private final int streamId;
   private final String subscription;
   private final Map<Integer, Long> committedSequences = new ConcurrentHashMap<>();
@@ -30,7 +28,7 @@ public final class CursorCommitter {
   /** Set once, so that no commit reaches another subscription that takes the name. */
   private final AtomicInteger subscriptionId = new AtomicInteger(UNCHECKED);
 
-  public CursorCommitter(PawlClient client, int streamId, String subscription) {
+  public CursorCommitter(ClusterClient client, int streamId, String subscription) {
     this.client = client;
     this.streamId = streamId;
     this.subscription = subscription;
@@ -46,50 +44,41 @@ public final class CursorCommitter {
     return subscriptionId.get();
   }
 
-  /** Commits the partitions of {@code shard}, which the cursor must cover. */
-  public CompletableFuture<Done> commit(Cursor cursor, Shard shard) {
-    cursor.requireScope(client.getRouting().partitioner(), streamId, shard);
-    int[] partitions =
-        cursor
-            .streamPartitions()
-            .filter(shard::hasPartition)
-            .filter(
-                partition ->
-                    cursor.getSequence(partition) > committedSequences.getOrDefault(partition, 0L))
-            .toArray();
-    if (partitions.length == 0) {
+  public CompletableFuture<Done> commit(Map<Integer, Long> sequencesByPartition) {
+    List<Map.Entry<Integer, Long>> advanced =
+        sequencesByPartition.entrySet().stream()
+            .filter(entry -> entry.getValue() > committedSequences.getOrDefault(entry.getKey(), 0L))
+            .toList();
+    if (advanced.isEmpty()) {
       return CompletableFuture.completedFuture(new Done());
     }
     return resolveSubscription()
         .thenCompose(
             resolved ->
-                PawlClient.collectEffects(
-                    Arrays.stream(partitions)
-                        .mapToObj(
-                            partition -> commitPartition(partition, cursor.getSequence(partition)))
+                Futures.collectEffects(
+                    advanced.stream()
+                        .map(entry -> commitPartition(entry.getKey(), entry.getValue()))
                         .toList(),
                     "the cursor may be committed in only some partitions"))
         .thenApply(committed -> new Done());
   }
 
   /** Commits a cursor of any consumer. One of an earlier subscription of this name is refused. */
-  public void commitForeignCursor(Cursor cursor) {
-    if (cursor.streamPartitions().max().orElse(0) > client.getRouting().getPartitionCount()) {
-      client.fetchPartitionCount();
-    }
-    int readId = bindSubscription(cursor.decodeSubscriptionId(subscription));
+  public void commitForeignCursor(
+      int cursorSubscriptionId, Map<Integer, Long> sequencesByPartition) {
+    int readId = bindSubscription(cursorSubscriptionId);
     try {
-      PawlClient.await(commit(cursor, cursor.getShard()));
+      Futures.await(commit(sequencesByPartition));
     } catch (PawlException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND
-          || PawlClient.await(listSubscriptions()).stream()
+          || Futures.await(listSubscriptions()).stream()
               .noneMatch(
                   other ->
                       other.name().equals(subscription) && (readId < 0 || readId > other.id()))) {
         throw e;
       }
-      PawlClient.await(
-          new CursorCommitter(client, streamId, subscription).commit(cursor, cursor.getShard()));
+      Futures.await(
+          new CursorCommitter(client, streamId, subscription).commit(sequencesByPartition));
     }
   }
 

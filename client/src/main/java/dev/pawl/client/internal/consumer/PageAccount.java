@@ -1,25 +1,32 @@
 package dev.pawl.client.internal.consumer;
 
-import dev.pawl.client.PageBudget;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
+import java.util.function.LongConsumer;
 
-/** What one consumer holds of its {@link PageBudget}. Thread-safe. */
+/** What one consumer holds of its {@code PageBudget}. Thread-safe. */
 public final class PageAccount {
+  /** See {@code PageBudget.tryAcquire}. */
+  public interface Acquirer {
+    boolean tryAcquire(long heldBytes, long pageBytes);
+  }
+
   /** The approximate memory of an output, apart from its key and payload. */
   private static final int OUTPUT_OVERHEAD_BYTES = 256;
 
-  private final PageBudget budget;
+  private final Acquirer acquirer;
+  private final LongConsumer releaser;
   private long heldBytes;
   private long polledBytes;
   private boolean isClosed;
 
-  public PageAccount(PageBudget budget) {
-    this.budget = budget;
+  public PageAccount(Acquirer acquirer, LongConsumer releaser) {
+    this.acquirer = acquirer;
+    this.releaser = releaser;
   }
 
   public synchronized boolean tryReserve(long sizeBytes) {
-    if (isClosed || !budget.tryAcquire(heldBytes, sizeBytes)) {
+    if (isClosed || !acquirer.tryAcquire(heldBytes, sizeBytes)) {
       return false;
     }
     heldBytes += sizeBytes;
@@ -40,7 +47,7 @@ public final class PageAccount {
   public synchronized void release(long sizeBytes) {
     if (sizeBytes > 0 && !isClosed) {
       heldBytes -= sizeBytes;
-      budget.release(sizeBytes);
+      releaser.accept(sizeBytes);
     }
   }
 

@@ -2,9 +2,8 @@ package dev.pawl.client.internal.consumer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.OutputWatcher;
-import dev.pawl.client.PawlClient;
 import dev.pawl.client.internal.consumer.SharedWatch.Registration;
+import dev.pawl.client.internal.transport.ClusterClient;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.Scheduler;
 import dev.pawl.client.internal.transport.Threads;
@@ -28,7 +27,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An {@link OutputWatcher}'s calls to one partition: one long poll, one call that checks a batch of
+ * An {@code OutputWatcher}'s calls to one partition: one long poll, one call that checks a batch of
  * reads for outputs, and a few reads that have some. The watcher's monitor guards it.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -40,7 +39,7 @@ final class PartitionWatch {
 
   private final SharedWatch watcher;
   private final Map<Integer, Set<Registration>> registrationsByStreamId;
-  private final PawlClient client;
+  private final ClusterClient client;
   private final Scheduler scheduler;
   private final int partition;
   private final ReadPacer pacer;
@@ -61,7 +60,7 @@ final class PartitionWatch {
   PartitionWatch(
       SharedWatch watcher,
       Map<Integer, Set<Registration>> registrationsByStreamId,
-      PawlClient client,
+      ClusterClient client,
       Scheduler scheduler,
       int partition,
       int partitionCount) {

@@ -1,7 +1,6 @@
 package dev.pawl.client.internal.consumer;
 
-import dev.pawl.client.OutputWatcher;
-import dev.pawl.client.PawlClient;
+import dev.pawl.client.internal.transport.ClusterClient;
 import dev.pawl.client.internal.transport.Scheduler;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
@@ -13,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** The registrations and calls of an {@link OutputWatcher}. */
+/** The registrations and calls of an {@code OutputWatcher}. */
 public final class SharedWatch {
   /**
    * A consumer, which has at most one read per partition. Each method takes the partition. None may
@@ -115,12 +114,12 @@ public final class SharedWatch {
     }
   }
 
-  private final PawlClient client;
+  private final ClusterClient client;
   private final Scheduler scheduler;
   private final Map<Integer, PartitionWatch> watchesByPartition = new HashMap<>();
   private final Map<Integer, Set<Registration>> registrationsByStreamId = new HashMap<>();
 
-  public SharedWatch(PawlClient client, Scheduler scheduler) {
+  public SharedWatch(ClusterClient client, Scheduler scheduler) {
     this.client = client;
     this.scheduler = scheduler;
   }

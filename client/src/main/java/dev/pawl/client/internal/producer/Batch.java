@@ -2,7 +2,7 @@ package dev.pawl.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.SendCallback;
+import dev.pawl.client.internal.message.SendListener;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.wire.WireWriter;
@@ -53,7 +53,7 @@ final class Batch {
   private long[] deadlinesMillis = new long[INITIAL_MESSAGE_CAPACITY];
   private @Nullable SourcePartitionState[] sourcePartitions =
       new SourcePartitionState[INITIAL_MESSAGE_CAPACITY];
-  private @Nullable SendCallback[] callbacks = new SendCallback[INITIAL_MESSAGE_CAPACITY];
+  private @Nullable SendListener[] callbacks = new SendListener[INITIAL_MESSAGE_CAPACITY];
 
   @SuppressWarnings(
       "unused") // Keeps the compiler from removing the reads of prefetchSourcePartitions.
@@ -122,7 +122,7 @@ final class Batch {
   /** Registers the message that was just written to the body, and returns its length. */
   int add(
       SourcePartitionState sourcePartition,
-      SendCallback callback,
+      SendListener callback,
       long tag,
       long deadlineMillis,
       int messageFlags) {
@@ -171,7 +171,7 @@ final class Batch {
     flags[index] = (byte) (flags[index] | flag);
   }
 
-  SendCallback getCallback(int index) {
+  SendListener getCallback(int index) {
     return requireNonNull(callbacks[index]);
   }
 

@@ -1,9 +1,10 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.Delegation;
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendResult;
-import dev.pawl.client.SendStatus;
+import dev.pawl.client.internal.message.BatchResult;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
+import dev.pawl.client.internal.transport.DelegatedToken;
+import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
 import java.util.Arrays;
@@ -13,38 +14,42 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the results of one batch's messages, whose tags are their indexes. Thread-safe. */
-final class BatchCallback implements SendCallback {
-  private static final SendResult APPLIED = new SendResult(SendStatus.APPLIED, null);
+final class BatchCallback implements SendListener {
+  private static final BatchResult APPLIED = new BatchResult(SendOutcome.APPLIED, null);
 
-  private final @Nullable Delegation delegation;
-  private final SendResult[] results;
+  private final @Nullable DelegatedToken delegation;
+  private final BatchResult[] results;
   private final AtomicInteger pendingCount;
-  private final CompletableFuture<List<SendResult>> future = new CompletableFuture<>();
+  private final CompletableFuture<List<BatchResult>> future = new CompletableFuture<>();
 
-  BatchCallback(int messageCount, @Nullable Delegation delegation) {
+  BatchCallback(int messageCount, @Nullable DelegatedToken delegation) {
     this.delegation = delegation;
-    results = new SendResult[messageCount];
+    results = new BatchResult[messageCount];
     pendingCount = new AtomicInteger(messageCount);
     countDown(0);
   }
 
-  @Nullable Delegation getDelegation() {
+  @Nullable DelegatedToken getDelegation() {
     return delegation;
   }
 
-  CompletableFuture<List<SendResult>> getFuture() {
+  CompletableFuture<List<BatchResult>> getFuture() {
     return future;
   }
 
   @Override
-  public void onComplete(long tag, SendStatus status, @Nullable Failure failure) {
-    results[(int) tag] = status == SendStatus.APPLIED ? APPLIED : new SendResult(status, failure);
+  public void onOutcome(long tag, SendOutcome status, @Nullable Failure failure) {
+    results[(int) tag] = status == SendOutcome.APPLIED ? APPLIED : new BatchResult(status, failure);
     countDown(1);
   }
 
   /** Rejects the messages from {@code firstIndex} on, which {@code cause} kept from being sent. */
   void rejectUnsent(int firstIndex, PawlException cause) {
-    Arrays.fill(results, firstIndex, results.length, SendResult.ofUnsent(cause));
+    Arrays.fill(
+        results,
+        firstIndex,
+        results.length,
+        new BatchResult(SendOutcome.REJECTED, Retries.describeUnsent(cause)));
     countDown(results.length - firstIndex);
   }
 

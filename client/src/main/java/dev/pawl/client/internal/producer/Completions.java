@@ -2,8 +2,8 @@ package dev.pawl.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendStatus;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.protocol.Failure;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Callbacks that are collected under the producer's lock, and run outside it. */
 final class Completions {
   private static final int INITIAL_CAPACITY = 256;
-  private static final SendStatus[] STATUSES = SendStatus.values();
+  private static final SendOutcome[] STATUSES = SendOutcome.values();
 
-  private @Nullable SendCallback[] callbacks = new SendCallback[INITIAL_CAPACITY];
+  private @Nullable SendListener[] callbacks = new SendListener[INITIAL_CAPACITY];
   private @Nullable Failure[] failures = new Failure[INITIAL_CAPACITY];
   private long[] tags = new long[INITIAL_CAPACITY];
   private byte[] statuses = new byte[INITIAL_CAPACITY];
@@ -23,7 +23,7 @@ final class Completions {
     return size;
   }
 
-  void add(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
+  void add(SendListener callback, long tag, SendOutcome status, @Nullable Failure failure) {
     if (size == tags.length) {
       callbacks = Arrays.copyOf(callbacks, 2 * size);
       failures = Arrays.copyOf(failures, 2 * size);
@@ -40,10 +40,10 @@ final class Completions {
   @SuppressWarnings("ReferenceEquality") // A series belongs to one callback object.
   void runAll() {
     for (int index = 0; index < size; index++) {
-      SendCallback callback = requireNonNull(callbacks[index]);
+      SendListener callback = requireNonNull(callbacks[index]);
       try {
         try {
-          callback.onComplete(tags[index], STATUSES[statuses[index]], failures[index]);
+          callback.onOutcome(tags[index], STATUSES[statuses[index]], failures[index]);
         } finally {
           if (index + 1 == size || callbacks[index + 1] != callback) {
             callback.onBatchEnd();

@@ -1,6 +1,6 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.SendCallback;
+import dev.pawl.client.internal.message.SendListener;
 import dev.pawl.protocol.frames.MessageCursor;
 
 /**
@@ -15,7 +15,7 @@ record DetachedMessage(
     long previousSequence,
     long sequence,
     byte[] encoded,
-    SendCallback callback,
+    SendListener callback,
     long tag,
     long deadlineMillis,
     boolean mayBeApplied) {

@@ -1,14 +1,13 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.EphemeralSource;
-import dev.pawl.client.Message;
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendStatus;
+import dev.pawl.client.internal.message.OutgoingMessage;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.routing.StreamRouting;
 
-/** Numbers the messages of an {@link EphemeralSource}. */
+/** Numbers the messages of an {@code EphemeralSource}. */
 public final class EphemeralSourceState extends StreamSource {
   /**
    * An idle source partition is renewed early enough for its next message's retries to find the
@@ -45,14 +44,14 @@ public final class EphemeralSourceState extends StreamSource {
       SourcePartitionState sourcePartition,
       long indexInBatch,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag) {
     long sequence = sender.createSequence();
     SourcePartitionState.Fault fault = sourcePartition.fault;
     if (fault != null) {
       if (!sourcePartition.isDrained() || indexInBatch != FIRST_OF_BATCH) {
-        sender.complete(callback, tag, SendStatus.REJECTED, fault.describeForLaterMessage());
+        sender.complete(callback, tag, SendOutcome.REJECTED, fault.describeForLaterMessage());
         return;
       }
       // A quota refusal keeps the identity, because each new one counts against another quota.
@@ -79,8 +78,8 @@ public final class EphemeralSourceState extends StreamSource {
   }
 
   @Override
-  void refuseOversized(Failure failure, SendCallback callback, long tag) {
-    sender.complete(callback, tag, SendStatus.REJECTED, failure);
+  void refuseOversized(Failure failure, SendListener callback, long tag) {
+    sender.complete(callback, tag, SendOutcome.REJECTED, failure);
   }
 
   private long createSourceId() {

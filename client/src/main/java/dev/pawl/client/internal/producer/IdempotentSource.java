@@ -2,11 +2,12 @@ package dev.pawl.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.Message;
-import dev.pawl.client.PawlClient;
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendResult;
-import dev.pawl.client.SendStatus;
+import dev.pawl.client.internal.message.BatchResult;
+import dev.pawl.client.internal.message.OutgoingMessage;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
@@ -41,13 +42,16 @@ public final class IdempotentSource extends StreamSource {
   private static final long MAX_CLAIM_TIMEOUT_MILLIS = Sources.EXPIRY_MARGIN_MILLIS * 3 / 4;
 
   private final String idempotencyKey;
-  private final List<Message> messages;
+  private final List<? extends OutgoingMessage> messages;
   private final long digest;
   private final Map<Integer, Long> epochsByPartition = new HashMap<>();
   private final long claimDeadlineMillis;
 
   public IdempotentSource(
-      Sender sender, StreamRouting routing, String idempotencyKey, List<Message> messages) {
+      Sender sender,
+      StreamRouting routing,
+      String idempotencyKey,
+      List<? extends OutgoingMessage> messages) {
     super(sender, routing);
     this.idempotencyKey = idempotencyKey;
     this.messages = messages;
@@ -58,7 +62,7 @@ public final class IdempotentSource extends StreamSource {
   }
 
   /** Waits until the key is claimed, and then submits the messages, numbered by their indexes. */
-  public CompletableFuture<List<SendResult>> sendBatch(PawlClient client) {
+  public CompletableFuture<List<BatchResult>> sendBatch(ClusterClient client) {
     BatchCallback callback = new BatchCallback(messages.size(), client.findDelegation());
     int submittedCount = 0;
     int partition = routing.getPartition(idempotencyKey);
@@ -68,7 +72,7 @@ public final class IdempotentSource extends StreamSource {
     try {
       reporter.reportWhilePending(submission);
       collectEpochs(sender.getEpochs()::findOrFetch, 0);
-      if (PawlClient.await(client.call(partition, claim, getRemainingTimeout())).isRepeat()) {
+      if (Futures.await(client.call(partition, claim, getRemainingTimeout())).isRepeat()) {
         collectEpochs(
             sender.getEpochs()::fetch,
             Sources.EPHEMERAL_RETENTION_MILLIS + Sources.EXPIRY_MARGIN_MILLIS);
@@ -78,7 +82,7 @@ public final class IdempotentSource extends StreamSource {
             ErrorCode.UNAVAILABLE, "the idempotency key was not claimed in time");
       }
       for (; submittedCount < messages.size(); submittedCount++) {
-        Message message = messages.get(submittedCount);
+        OutgoingMessage message = messages.get(submittedCount);
         sender.submit(
             this, submittedCount, 0, message, callback, submittedCount, /* mayBlock= */ true);
       }
@@ -101,12 +105,12 @@ public final class IdempotentSource extends StreamSource {
       SourcePartitionState sourcePartition,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag) {
     if (sourcePartition.fault != null) {
       sender.complete(
-          callback, tag, SendStatus.REJECTED, sourcePartition.fault.describeForLaterMessage());
+          callback, tag, SendOutcome.REJECTED, sourcePartition.fault.describeForLaterMessage());
       return;
     }
 
@@ -125,24 +129,25 @@ public final class IdempotentSource extends StreamSource {
   private void collectEpochs(
       BiFunction<Integer, Duration, CompletableFuture<Long>> issuer, long ageMillis) {
     Map<Integer, CompletableFuture<Long>> issued = new HashMap<>();
-    for (Message message : messages) {
+    for (OutgoingMessage message : messages) {
       issued.computeIfAbsent(
           message.getPartition(routing),
           partition -> issuer.apply(partition, getRemainingTimeout()));
     }
     issued.forEach(
         (partition, epoch) ->
-            epochsByPartition.put(partition, Math.max(0, PawlClient.await(epoch) - ageMillis)));
+            epochsByPartition.put(partition, Math.max(0, Futures.await(epoch) - ageMillis)));
   }
 
   private Duration getRemainingTimeout() {
     return Duration.ofMillis(Math.max(1, claimDeadlineMillis - Threads.getMonotonicMillis()));
   }
 
-  private static long computeDigest(String idempotencyKey, List<Message> messages) {
+  private static long computeDigest(
+      String idempotencyKey, List<? extends OutgoingMessage> messages) {
     MessageDigest sha256 = Sha256.createDigest();
     WireWriter encoded = new WireWriter().writeString(idempotencyKey);
-    for (Message message : messages) {
+    for (OutgoingMessage message : messages) {
       message.write(encoded);
       sha256.update(encoded.getArray(), 0, encoded.getSize());
       encoded.truncate(0);

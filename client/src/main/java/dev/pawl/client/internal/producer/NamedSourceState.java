@@ -1,9 +1,8 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.Message;
-import dev.pawl.client.NamedSource;
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendStatus;
+import dev.pawl.client.internal.message.OutgoingMessage;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
@@ -13,7 +12,7 @@ import dev.pawl.protocol.values.SequenceGap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Compares with the stored sequences, and orders, the messages of a {@link NamedSource}. */
+/** Compares with the stored sequences, and orders, the messages of a {@code NamedSource}. */
 public final class NamedSourceState extends StreamSource {
   /** Bounds the memory for failed messages at about 7 MB. */
   public static final int MAX_UNAPPLIED_COUNT = 100_000;
@@ -75,8 +74,8 @@ public final class NamedSourceState extends StreamSource {
       SourcePartitionState sourcePartition,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag) {
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence " + sequence + " must not be negative");
@@ -93,9 +92,9 @@ public final class NamedSourceState extends StreamSource {
           "sequence %d was skipped when the source was opened again, so it cannot apply after sequence %d"
               .formatted(sequence, mark.sequence());
       sender.complete(
-          callback, tag, SendStatus.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
+          callback, tag, SendOutcome.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
     } else if (sequence <= mark.sequence()) {
-      sender.complete(callback, tag, SendStatus.DUPLICATE, null);
+      sender.complete(callback, tag, SendOutcome.DUPLICATE, null);
     } else if (sourcePartition.unapplied != null
         && sourcePartition.unapplied.hasAnyThrough(sequence)) {
       admitAfterFailure(
@@ -113,7 +112,7 @@ public final class NamedSourceState extends StreamSource {
           tag);
     } else if (sourcePartition.unapplied != null
         && sourcePartition.unapplied.isAcknowledgedRepeat(sequence, sourcePartition.lastSequence)) {
-      sender.complete(callback, tag, SendStatus.DUPLICATE, null);
+      sender.complete(callback, tag, SendOutcome.DUPLICATE, null);
     } else {
       throw new IllegalArgumentException(
           "sequence "
@@ -136,7 +135,7 @@ public final class NamedSourceState extends StreamSource {
     addUnapplied(message.sourcePartition(), message.sequence(), message.previousSequence());
   }
 
-  private boolean isSkipped(SourceMark mark, long sequence, Message message) {
+  private boolean isSkipped(SourceMark mark, long sequence, OutgoingMessage message) {
     if (sequence >= mark.sequence() || !SequenceGap.isInAny(mark.gaps(), sequence)) {
       return false;
     }
@@ -160,8 +159,8 @@ public final class NamedSourceState extends StreamSource {
       UnappliedSequences unapplied,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag) {
     SourcePartitionState.Fault fault = sourcePartition.fault;
     if (sequence == unapplied.getFirst() && (fault == null || sourcePartition.isDrained())) {
@@ -217,10 +216,10 @@ public final class NamedSourceState extends StreamSource {
       SourcePartitionState sourcePartition,
       long sequence,
       Failure failure,
-      SendCallback callback,
+      SendListener callback,
       long tag) {
-    SendStatus status =
-        sourcePartition.mayBeApplied(sequence) ? SendStatus.UNKNOWN : SendStatus.REJECTED;
+    SendOutcome status =
+        sourcePartition.mayBeApplied(sequence) ? SendOutcome.UNKNOWN : SendOutcome.REJECTED;
     sender.complete(callback, tag, status, failure);
   }
 
@@ -249,7 +248,7 @@ public final class NamedSourceState extends StreamSource {
       SourcePartitionState sourcePartition,
       long sequence,
       int checksum,
-      Message message) {
+      OutgoingMessage message) {
     check.onSequence(sequence);
     // A group's log may be compacted.
     if ((epoch & Sources.OPEN_ON_DEMAND) == 0) {

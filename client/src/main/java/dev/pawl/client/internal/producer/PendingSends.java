@@ -2,10 +2,9 @@ package dev.pawl.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.Delegation;
-import dev.pawl.client.ProducerOptions;
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendStatus;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
+import dev.pawl.client.internal.transport.DelegatedToken;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -39,7 +38,7 @@ final class PendingSends {
 
   private static final int MAX_QUEUED_COMPLETIONS = 1 << 16;
 
-  private final ProducerOptions options;
+  private final SenderOptions options;
   private final Set<SourcePartitionState> backloggedSourcePartitions = new LinkedHashSet<>();
 
   /** Has only the owners with pending messages. */
@@ -51,7 +50,7 @@ final class PendingSends {
   /** Only a gateway's producer pays for {@link #collectTokenIds}. Set without the lock. */
   private volatile boolean hasDelegations;
 
-  PendingSends(ProducerOptions options) {
+  PendingSends(SenderOptions options) {
     this.options = options;
   }
 
@@ -59,7 +58,7 @@ final class PendingSends {
    * A tenant may hold no more than is still free. So a stalled tenant takes at most half of the
    * buffer, the next one half of the rest, and some is always left for the others.
    */
-  boolean hasCapacity(SourcePartitionState sourcePartition, SendCallback callback) {
+  boolean hasCapacity(SourcePartitionState sourcePartition, SendListener callback) {
     Share share = sharesByOwnerId.get(getOwnerId(sourcePartition, callback));
     return (share == null ? 0 : share.pendingBytes) < options.bufferBytes() - pendingBytes
         && completions.getSize() < MAX_QUEUED_COMPLETIONS;
@@ -79,16 +78,16 @@ final class PendingSends {
     return collected;
   }
 
-  void reserve(SourcePartitionState sourcePartition, SendCallback callback, int length) {
+  void reserve(SourcePartitionState sourcePartition, SendListener callback, int length) {
     addPendingBytes(getOwnerId(sourcePartition, callback), length + MESSAGE_OVERHEAD_BYTES);
   }
 
-  void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
+  void complete(SendListener callback, long tag, SendOutcome status, @Nullable Failure failure) {
     completions.add(
         callback instanceof SequencedSend send ? send.end(failure) : callback,
         tag,
         status,
-        status == SendStatus.UNKNOWN ? describeUnknownOutcome(requireNonNull(failure)) : failure);
+        status == SendOutcome.UNKNOWN ? describeUnknownOutcome(requireNonNull(failure)) : failure);
   }
 
   void acknowledge(Batch batch, int index, boolean isDuplicate, long nowMillis) {
@@ -98,7 +97,7 @@ final class PendingSends {
         isDuplicate
             && !(batch.hasFlag(index, Batch.MAY_BE_APPLIED)
                 && sourcePartition.source.isExclusive());
-    SendStatus status = isEarlierSend ? SendStatus.DUPLICATE : SendStatus.APPLIED;
+    SendOutcome status = isEarlierSend ? SendOutcome.DUPLICATE : SendOutcome.APPLIED;
     sourcePartition.markedAtMillis = nowMillis;
     release(sourcePartition, batch.getCallback(index), batch.getLength(index));
     complete(batch.getCallback(index), batch.getTag(index), status, null);
@@ -117,7 +116,7 @@ final class PendingSends {
     }
     Set<String> tokenIds = new HashSet<>();
     for (int index = 0; index < batch.getSize(); index++) {
-      Delegation delegation = findDelegation(batch.getCallback(index));
+      DelegatedToken delegation = findDelegation(batch.getCallback(index));
       if (delegation == null
           || !batch.isPending(index)
           || tokenIds.contains(delegation.getTokenId())) {
@@ -132,8 +131,8 @@ final class PendingSends {
     return tokenIds;
   }
 
-  private static @Nullable Delegation findDelegation(SendCallback callback) {
-    SendCallback unwrapped = callback instanceof SequencedSend send ? send.callback : callback;
+  private static @Nullable DelegatedToken findDelegation(SendListener callback) {
+    SendListener unwrapped = callback instanceof SequencedSend send ? send.callback : callback;
     return unwrapped instanceof BatchCallback batch ? batch.getDelegation() : null;
   }
 
@@ -258,7 +257,7 @@ final class PendingSends {
     }
     message.sourcePartition().source.onFailure(message);
     release(message.sourcePartition(), message.callback(), message.encoded().length);
-    SendStatus status = message.mayBeApplied() ? SendStatus.UNKNOWN : SendStatus.REJECTED;
+    SendOutcome status = message.mayBeApplied() ? SendOutcome.UNKNOWN : SendOutcome.REJECTED;
     complete(message.callback(), message.tag(), status, failure);
   }
 
@@ -270,11 +269,11 @@ final class PendingSends {
             .formatted(cause.code(), cause.message()));
   }
 
-  void release(SourcePartitionState sourcePartition, SendCallback callback, int length) {
+  void release(SourcePartitionState sourcePartition, SendListener callback, int length) {
     addPendingBytes(getOwnerId(sourcePartition, callback), -length - MESSAGE_OVERHEAD_BYTES);
   }
 
-  private static Integer getOwnerId(SourcePartitionState sourcePartition, SendCallback callback) {
+  private static Integer getOwnerId(SourcePartitionState sourcePartition, SendListener callback) {
     return callback instanceof SequencedSend send ? send.ownerId : sourcePartition.source.ownerId;
   }
 

@@ -1,9 +1,8 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.Delegation;
-import dev.pawl.client.Producer;
-import dev.pawl.client.SendResult;
-import dev.pawl.client.StreamMessage;
+import dev.pawl.client.internal.message.BatchEntry;
+import dev.pawl.client.internal.message.BatchResult;
+import dev.pawl.client.internal.transport.DelegatedToken;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.routing.StreamRouting;
 import java.util.HashMap;
@@ -12,14 +11,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One call of {@link Producer#sendBatch}, with the source partitions that it has leased. */
+/** One call of {@code Producer.sendBatch}, with the source partitions that it has leased. */
 public final class PooledBatch {
   /** The lock is released this often, so that a large batch does not delay transmissions. */
   private static final int MESSAGES_PER_LOCK = 128;
 
   private final Sender sender;
   private final SourcePartitionPool pool;
-  private final List<StreamMessage> messages;
+  private final List<? extends BatchEntry> messages;
   private final BatchCallback callback;
 
   /** Guarded by the producer's lock. */
@@ -33,8 +32,8 @@ public final class PooledBatch {
   public PooledBatch(
       Sender sender,
       SourcePartitionPool pool,
-      List<StreamMessage> messages,
-      @Nullable Delegation delegation) {
+      List<? extends BatchEntry> messages,
+      @Nullable DelegatedToken delegation) {
     this.sender = sender;
     this.pool = pool;
     this.messages = messages;
@@ -48,7 +47,7 @@ public final class PooledBatch {
    * Submits the messages, and waits while the buffer is full. If the thread is interrupted or the
    * producer is closed, the rest are rejected.
    */
-  public CompletableFuture<List<SendResult>> submit() {
+  public CompletableFuture<List<BatchResult>> submit() {
     try {
       int[] partitions = routeMessages();
       while (submittedCount < partitions.length) {
@@ -64,7 +63,7 @@ public final class PooledBatch {
   private int[] routeMessages() {
     int[] partitions = new int[messages.size()];
     for (int index = 0; index < partitions.length; index++) {
-      StreamMessage next = messages.get(index);
+      BatchEntry next = messages.get(index);
       if (next.hasSequence()) {
         SequencedSend send =
             sequencedSource.createSend(
@@ -90,7 +89,7 @@ public final class PooledBatch {
     }
   }
 
-  private void submitMessage(StreamMessage next, int partition) {
+  private void submitMessage(BatchEntry next, int partition) {
     SequencedSend send = sequencedSends[submittedCount];
     if (send != null) {
       sender.admit(

@@ -1,7 +1,7 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.PawlClient;
-import dev.pawl.client.SendResult;
+import dev.pawl.client.internal.message.BatchResult;
+import dev.pawl.client.internal.transport.ClusterClient;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.ReportRefusal;
 import dev.pawl.protocol.PawlException;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletionException;
  * Has a stream's timers held in every partition, when one partition keeps a sender's messages from
  * the others. A failed report changes no result.
  */
-record RefusalReporter(PawlClient client, int streamId) {
+record RefusalReporter(ClusterClient client, int streamId) {
   private static final Duration TIMEOUT = Duration.ofMillis(HoldTimers.INTERVAL_MILLIS);
 
   /** Reports in each interval until {@code step} completes, since its refusals are retried. */
@@ -46,8 +46,8 @@ record RefusalReporter(PawlClient client, int streamId) {
   }
 
   /** Like {@link #reportFailure}, for a batch that its sender repeats as a whole. */
-  CompletableFuture<List<SendResult>> reportFailedMessages(
-      CompletableFuture<List<SendResult>> batch) {
+  CompletableFuture<List<BatchResult>> reportFailedMessages(
+      CompletableFuture<List<BatchResult>> batch) {
     return batch.thenCompose(
         results ->
             results.stream()

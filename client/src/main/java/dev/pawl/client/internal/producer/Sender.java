@@ -2,10 +2,9 @@ package dev.pawl.client.internal.producer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.pawl.client.Message;
-import dev.pawl.client.ProducerOptions;
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendStatus;
+import dev.pawl.client.internal.message.OutgoingMessage;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.client.internal.transport.Connection;
 import dev.pawl.client.internal.transport.RandomIds;
 import dev.pawl.client.internal.transport.Retries;
@@ -49,7 +48,7 @@ public final class Sender {
   private final Router router;
   private final StreamResolver streams;
   private final SourceEpochs epochs;
-  private final ProducerOptions options;
+  private final SenderOptions options;
   private final long deliveryTimeoutMillis;
   private final Thread thread = Threads.createDaemon("pawl-producer", this::run);
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
@@ -87,7 +86,7 @@ public final class Sender {
   // Used by the thread only.
   private Completions dueCompletions = new Completions();
 
-  public Sender(StreamResolver streams, SourceEpochs epochs, ProducerOptions options) {
+  public Sender(StreamResolver streams, SourceEpochs epochs, SenderOptions options) {
     this.streams = streams;
     router = streams.router();
     this.epochs = epochs;
@@ -143,8 +142,8 @@ public final class Sender {
       StreamSource source,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag,
       boolean mayBlock) {
     int partition = message.getPartition(source.routing);
@@ -156,8 +155,8 @@ public final class Sender {
       int partition,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag,
       boolean mayBlock) {
     long nowNanos = System.nanoTime();
@@ -187,8 +186,8 @@ public final class Sender {
       SourcePartitionState sourcePartition,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag,
       boolean mayBlock) {
     Source source = sourcePartition.source;
@@ -216,7 +215,7 @@ public final class Sender {
   }
 
   /** Ends a message that is not sent. Needs the lock. */
-  void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
+  void complete(SendListener callback, long tag, SendOutcome status, @Nullable Failure failure) {
     if (!pendingSends.hasCompletions()) {
       signal();
     }
@@ -230,8 +229,8 @@ public final class Sender {
       long previousSequence,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag) {
     append(
         sourcePartition,
@@ -252,8 +251,8 @@ public final class Sender {
       long previousSequence,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag) {
     Backlog backlog = sourcePartition.backlog;
     Batch batch =
@@ -271,7 +270,7 @@ public final class Sender {
             sequence,
             checksum);
     if (callback instanceof SequencedSend send) {
-      message.writeSequenced(body, headerOffset, send);
+      message.writeSequenced(body, headerOffset, send.sequenceEpoch, send.previousSequenceEpoch);
     } else {
       message.write(body);
     }

@@ -2,9 +2,8 @@ package dev.pawl.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendStatus;
-import dev.pawl.client.SequencedSource;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.client.internal.transport.Retries;
 import dev.pawl.client.internal.transport.StreamCache;
 import dev.pawl.protocol.ErrorCode;
@@ -14,10 +13,10 @@ import dev.pawl.protocol.frames.OrderTag;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One message of a {@link SequencedSource}. It stands in for the caller's callback while the
+ * One message of a {@code SequencedSource}. It stands in for the caller's callback while the
  * message is pending, so that batches need no further field. The producer's lock guards it.
  */
-public final class SequencedSend implements SendCallback {
+public final class SequencedSend implements SendListener {
   /** The messages of one key, whose order does not depend on that of other keys. */
   static final class Key {
     long lastSequence = Sources.NO_SEQUENCE;
@@ -59,13 +58,13 @@ public final class SequencedSend implements SendCallback {
   final int streamId;
   final long keyHash;
   public final int partition;
-  public final long sequenceEpoch;
+  final long sequenceEpoch;
 
   /** See {@link StreamCache}. */
   final Integer ownerId;
 
   private final SequencedSourceState source;
-  final SendCallback callback;
+  final SendListener callback;
 
   /** Rises in the order of sending, which a key's sequences need not. */
   long ordinal;
@@ -73,7 +72,7 @@ public final class SequencedSend implements SendCallback {
   /** See {@link OrderTag}. */
   long position;
 
-  public long previousSequenceEpoch;
+  long previousSequenceEpoch;
 
   /** Null until the message is appended to a source partition. */
   @Nullable Key key;
@@ -84,7 +83,7 @@ public final class SequencedSend implements SendCallback {
       long keyHash,
       int partition,
       long sequenceEpoch,
-      SendCallback callback) {
+      SendListener callback) {
     this.sequenceEpoch = sequenceEpoch;
     this.source = source;
     this.streamId = streamId;
@@ -115,7 +114,7 @@ public final class SequencedSend implements SendCallback {
   }
 
   /** Ends the message, and returns the caller's callback. */
-  SendCallback end(@Nullable Failure failure) {
+  SendListener end(@Nullable Failure failure) {
     if (key != null) {
       source.onEnded(this, key, failure);
     }
@@ -123,7 +122,7 @@ public final class SequencedSend implements SendCallback {
   }
 
   @Override
-  public void onComplete(long tag, SendStatus status, @Nullable Failure failure) {
-    callback.onComplete(tag, status, failure);
+  public void onOutcome(long tag, SendOutcome status, @Nullable Failure failure) {
+    callback.onOutcome(tag, status, failure);
   }
 }

@@ -1,9 +1,8 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.Message;
-import dev.pawl.client.SendCallback;
-import dev.pawl.client.SendStatus;
-import dev.pawl.client.SequencedSource;
+import dev.pawl.client.internal.message.OutgoingMessage;
+import dev.pawl.client.internal.message.SendListener;
+import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
@@ -14,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Orders by key the messages of a {@link SequencedSource}. */
+/** Orders by key the messages of a {@code SequencedSource}. */
 public final class SequencedSourceState extends Source {
   /** Bounds the memory for failed keys at about 10 MB. */
   static final int MAX_FAILED_KEY_COUNT = 100_000;
@@ -42,8 +41,8 @@ public final class SequencedSourceState extends Source {
       int streamId,
       long sequenceEpoch,
       long sequence,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag,
       boolean mayBlock) {
     SequencedSend send = createSend(streamId, sequenceEpoch, sequence, message, callback);
@@ -51,7 +50,11 @@ public final class SequencedSourceState extends Source {
   }
 
   public SequencedSend createSend(
-      int streamId, long sequenceEpoch, long sequence, Message message, SendCallback callback) {
+      int streamId,
+      long sequenceEpoch,
+      long sequence,
+      OutgoingMessage message,
+      SendListener callback) {
     if (sequence < 0 || sequenceEpoch < 0) {
       throw new IllegalArgumentException(
           "sequence " + sequence + " and sequenceEpoch " + sequenceEpoch + " must not be negative");
@@ -81,19 +84,19 @@ public final class SequencedSourceState extends Source {
       SourcePartitionState sourcePartition,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag) {
     SequencedSend send = (SequencedSend) callback;
     if (failedKeyCount > MAX_FAILED_KEY_COUNT) {
-      sender.complete(send, tag, SendStatus.REJECTED, TOO_MANY_FAILED_KEYS);
+      sender.complete(send, tag, SendOutcome.REJECTED, TOO_MANY_FAILED_KEYS);
       return;
     }
     SequencedSend.Key key =
         keysByHash.computeIfAbsent(
             send.keyHash, hash -> new SequencedSend.Key((int) sender.createRandomBits()));
     if (key.failure != null) {
-      sender.complete(send, tag, SendStatus.REJECTED, key.describeForLaterMessage());
+      sender.complete(send, tag, SendOutcome.REJECTED, key.describeForLaterMessage());
       return;
     }
     send.key = key;
@@ -120,8 +123,8 @@ public final class SequencedSourceState extends Source {
   }
 
   @Override
-  void refuseOversized(Failure failure, SendCallback callback, long tag) {
-    sender.complete(callback, tag, SendStatus.REJECTED, failure);
+  void refuseOversized(Failure failure, SendListener callback, long tag) {
+    sender.complete(callback, tag, SendOutcome.REJECTED, failure);
   }
 
   /** Learns that a message of {@code key} that was appended to a source partition has ended. */

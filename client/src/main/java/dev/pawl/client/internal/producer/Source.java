@@ -1,7 +1,7 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.Message;
-import dev.pawl.client.SendCallback;
+import dev.pawl.client.internal.message.OutgoingMessage;
+import dev.pawl.client.internal.message.SendListener;
 import dev.pawl.client.internal.transport.StreamCache;
 import dev.pawl.protocol.Failure;
 
@@ -32,7 +32,7 @@ public abstract sealed class Source permits StreamSource, SequencedSourceState {
   }
 
   /** Throws, so that a caller who chooses sequences learns of it before sending a later one. */
-  void refuseOversized(Failure failure, SendCallback callback, long tag) {
+  void refuseOversized(Failure failure, SendListener callback, long tag) {
     throw failure.toException();
   }
 
@@ -49,7 +49,7 @@ public abstract sealed class Source permits StreamSource, SequencedSourceState {
       SourcePartitionState sourcePartition,
       long sequence,
       int checksum,
-      Message message,
-      SendCallback callback,
+      OutgoingMessage message,
+      SendListener callback,
       long tag);
 }

@@ -1,6 +1,6 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.PawlClient;
+import dev.pawl.client.internal.transport.ClusterClient;
 import dev.pawl.client.internal.transport.Threads;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.Sources;
@@ -25,10 +25,10 @@ public final class SourceEpochs {
   /** Leaves a message its whole delivery timeout before the epoch expires. */
   private static final long MAX_AGE_MILLIS = Sources.EPHEMERAL_RETENTION_MILLIS / 2;
 
-  private final PawlClient client;
+  private final ClusterClient client;
   private final Map<Integer, Epoch> epochsByPartition = new ConcurrentHashMap<>();
 
-  public SourceEpochs(PawlClient client) {
+  public SourceEpochs(ClusterClient client) {
     this.client = client;
   }
 

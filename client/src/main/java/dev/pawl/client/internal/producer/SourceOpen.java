@@ -1,6 +1,7 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.PawlClient;
+import dev.pawl.client.internal.transport.ClusterClient;
+import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.RandomIds;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
  * @param partitions those of the stream by slice, or all
  */
 public record SourceOpen(
-    PawlClient client, int streamId, List<Integer> partitions, long sourceId, String name) {
+    ClusterClient client, int streamId, List<Integer> partitions, long sourceId, String name) {
   /** The partitions' replies, in the order of {@code partitions}. */
   public record Opened<R>(long epoch, List<R> replies) {}
 
@@ -37,7 +38,7 @@ public record SourceOpen(
   private static final int NAME_COPY_COUNT = 2;
 
   public static SourceOpen of(
-      PawlClient client, int streamId, List<Integer> partitions, String name) {
+      ClusterClient client, int streamId, List<Integer> partitions, String name) {
     return new SourceOpen(client, streamId, partitions, Sources.getNamedId(name), name);
   }
 
@@ -85,7 +86,7 @@ public record SourceOpen(
         IntStream.range(0, partitions.size())
             .mapToObj(index -> request.start(index, epoch))
             .toList();
-    return PawlClient.collectEffects(
+    return Futures.collectEffects(
             replies, "an earlier producer of the source may be fenced in some partitions")
         .thenCompose(
             arrived -> {

@@ -1,6 +1,5 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.client.ProducerOptions;
 import dev.pawl.protocol.routing.StreamRouting;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -42,7 +41,7 @@ public final class SourcePartitionPool {
 
   private long sizeBytes;
 
-  public SourcePartitionPool(Sender sender, ProducerOptions options) {
+  public SourcePartitionPool(Sender sender, SenderOptions options) {
     this.sender = sender;
     maxBytes = Math.max(MIN_POOLED_BYTES, options.bufferBytes() / 4);
   }

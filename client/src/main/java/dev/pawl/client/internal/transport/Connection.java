@@ -2,7 +2,6 @@ package dev.pawl.client.internal.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.Delegation;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest;
@@ -171,7 +170,7 @@ public final class Connection {
    * Queues a copy of a request for the next {@link #flush}. Returns false, with no effect, if the
    * connection is closed.
    *
-   * @param tokenIds those of the request's {@link Delegation}s
+   * @param tokenIds those of the request's {@code Delegation}s
    */
   public synchronized boolean enqueue(
       int type, int groupId, Set<String> tokenIds, WireWriter body, Handler handler) {

@@ -1,6 +1,5 @@
 package dev.pawl.client.internal.transport;
 
-import dev.pawl.client.Delegation;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.frames.Frames;
@@ -20,7 +19,7 @@ public record RoutedCallEnvironment(
     Scheduler scheduler,
     int groupId,
     Supplier<Router.Route> routeSupplier,
-    @Nullable Delegation delegation,
+    @Nullable DelegatedToken delegation,
     long overdueMillis)
     implements CallEnvironment {
   @Override

@@ -2,7 +2,6 @@ package dev.pawl.client.internal.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.client.ClientOptions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest.Hello;
@@ -35,7 +34,7 @@ public final class Router {
   private static final int UNKNOWN_NODE_ID = 0;
   private static final long AVOIDANCE_MILLIS = 30_000;
 
-  private final ClientOptions options;
+  private final ConnectionOptions options;
   private final Dialer dialer;
   private final IoLoop loop;
   private final RoutingRefresher refresher;
@@ -51,7 +50,8 @@ public final class Router {
   private volatile boolean isClosed;
 
   /** {@code nodeCheck} throws for a node that must not be used. */
-  public Router(ClientOptions options, RoutingRefresher refresher, Consumer<Welcome> nodeCheck) {
+  public Router(
+      ConnectionOptions options, RoutingRefresher refresher, Consumer<Welcome> nodeCheck) {
     this.options = options;
     this.dialer = new Dialer(options.caCertificate());
     this.refresher = refresher;

@@ -1,10 +1,8 @@
 package dev.pawl.client.internal.transport;
 
-import static dev.pawl.client.PawlClient.await;
+import static dev.pawl.client.internal.transport.Futures.await;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.pawl.client.Delegation;
-import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListTenantPartitions;
 import dev.pawl.protocol.CatalogRequest.TenantPartitions;
@@ -31,14 +29,14 @@ import java.util.function.IntFunction;
 public final class StreamFinder {
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(500);
 
-  private final PawlClient client;
+  private final ClusterClient client;
   private final RecentStreamIds recentIds;
   private final Duration timeout;
 
   /** The index of the slice to ask next. It changes only when a partition does not answer. */
   private volatile int nextIndex;
 
-  public StreamFinder(PawlClient client, RecentStreamIds recentIds, Duration timeout) {
+  public StreamFinder(ClusterClient client, RecentStreamIds recentIds, Duration timeout) {
     this.client = client;
     this.recentIds = recentIds;
     this.timeout = timeout;
@@ -86,7 +84,7 @@ public final class StreamFinder {
   }
 
   private RecentStreamIds.Name createName(String tenant, String stream) {
-    Delegation delegation = client.findDelegation();
+    DelegatedToken delegation = client.findDelegation();
     return new RecentStreamIds.Name(
         delegation == null ? null : delegation.getTokenId(), tenant, stream);
   }

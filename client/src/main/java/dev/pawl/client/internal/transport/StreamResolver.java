@@ -1,6 +1,5 @@
 package dev.pawl.client.internal.transport;
 
-import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.FindStreamById;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -21,11 +20,11 @@ import java.util.function.Predicate;
  *
  * @param client is not delegated, because all of its views share the answers
  */
-public record StreamResolver(PawlClient client, Router router) {
+public record StreamResolver(ClusterClient client, Router router) {
   /** Blocks only if the stream is not cached. */
   public StreamRouting getRouting(int streamId) {
     StreamRouting cached = router.getStreamCache().findRouting(streamId);
-    return cached != null ? cached : PawlClient.await(fetchRouting(streamId));
+    return cached != null ? cached : Futures.await(fetchRouting(streamId));
   }
 
   public CompletableFuture<StreamRouting> fetchRouting(int streamId) {

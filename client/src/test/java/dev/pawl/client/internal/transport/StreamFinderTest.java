@@ -21,9 +21,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StreamFinderTest extends FakeClusterTestBase {
+  private ClusterClient finderClient;
+
+  @BeforeEach
+  void connectFinderClient() {
+    finderClient = ClusterClient.connect(cluster.getOptions(), Duration.ofSeconds(30));
+  }
+
+  @AfterEach
+  void closeFinderClient() {
+    finderClient.close();
+  }
+
   @Test
   void readsShareOneLookupUntilTheStreamIsReplaced() {
     AtomicInteger currentId = new AtomicInteger(1);
@@ -88,7 +102,7 @@ class StreamFinderTest extends FakeClusterTestBase {
   }
 
   private StreamFinder createFinder(LongSupplier clock) {
-    return new StreamFinder(client, new RecentStreamIds(clock), Duration.ofSeconds(30));
+    return new StreamFinder(finderClient, new RecentStreamIds(clock), Duration.ofSeconds(30));
   }
 
   @Test
