@@ -18,7 +18,11 @@ public record Outcome(
 
   public static Outcome run(
       GuestExecutor executor, GuestModule module, int timerId, long fuelLimit, long sliceFuel) {
-    RecordingHost host = new RecordingHost();
+    return run(executor, module, timerId, fuelLimit, sliceFuel, new RecordingHost());
+  }
+
+  public static Outcome run(
+      GuestExecutor executor, GuestModule module, int timerId, long fuelLimit, long sliceFuel, RecordingHost host) {
     boolean hasEnded = executor.start(module, Callback.TIMER, timerId, fuelLimit, sliceFuel, host);
     while (!hasEnded) {
       hasEnded = executor.resume(sliceFuel);

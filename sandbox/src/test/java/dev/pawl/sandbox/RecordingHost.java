@@ -20,6 +20,7 @@ public final class RecordingHost implements RestartableHost {
   private final byte[] key = "bus-14".getBytes(UTF_8);
 
   public boolean isReplay;
+  public int tenantId;
 
   /** It is part of the effects, like the route of a send. */
   public long revision;
@@ -45,6 +46,11 @@ public final class RecordingHost implements RestartableHost {
     state = initialState.clone();
     outputs.subList(initialOutputCount, outputs.size()).clear();
     events.subList(initialEventCount, events.size()).clear();
+  }
+
+  @Override
+  public int getTenantId() {
+    return tenantId;
   }
 
   @Override

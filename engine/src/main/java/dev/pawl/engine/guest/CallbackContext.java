@@ -267,6 +267,11 @@ public final class CallbackContext implements RestartableHost {
   }
 
   @Override
+  public int getTenantId() {
+    return invocation.getRouter().getTenantId();
+  }
+
+  @Override
   public long getRevision() {
     return invocation.getRouter().getRevision();
   }

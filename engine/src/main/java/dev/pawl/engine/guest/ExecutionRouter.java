@@ -1,5 +1,6 @@
 package dev.pawl.engine.guest;
 
+import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Router;
@@ -40,6 +41,12 @@ public final class ExecutionRouter implements Router {
   /** Returns whether a send has named a stream that this node's catalog lacks. */
   boolean hasMissedStream() {
     return hasMissedStream;
+  }
+
+  @Override
+  public int getTenantId() {
+    ActiveStream stream = directory.find(streamId);
+    return stream == null ? 0 : stream.tenant().getId();
   }
 
   @Override

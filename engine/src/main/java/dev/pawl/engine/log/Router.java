@@ -7,6 +7,11 @@ public interface Router {
   /** Returns the route to a key of a stream of the callback's tenant, or throws a {@link Trap}. */
   Route resolveRoute(String streamName, Slice key);
 
+  /** Returns the callback's tenant, or 0 if it does not run for a stream's message or timer. */
+  default int getTenantId() {
+    return 0;
+  }
+
   /** Returns a number that changes whenever a route may have. */
   default long getRevision() {
     return 0;

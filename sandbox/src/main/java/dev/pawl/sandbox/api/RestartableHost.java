@@ -17,6 +17,11 @@ public interface RestartableHost extends GuestHost {
   /** Returns a hash of the current callback's effects. */
   long hashEffects();
 
+  /** Returns whose callback this is. Tenants that deploy the same code share a module. */
+  default int getTenantId() {
+    return 0;
+  }
+
   /** Returns a number that changes whenever a host call may get another answer than before. */
   default long getRevision() {
     return 0;

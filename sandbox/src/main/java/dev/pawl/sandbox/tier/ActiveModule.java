@@ -1,5 +1,9 @@
 package dev.pawl.sandbox.tier;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import dev.pawl.sandbox.api.RestartableHost;
 import dev.pawl.sandbox.interpreter.CompiledModule;
 import dev.pawl.sandbox.runner.ImageCache;
 import dev.pawl.sandbox.runner.VirtualMemory;
@@ -23,6 +27,9 @@ final class ActiveModule implements TierServices.Evictable {
   private final CompiledModule module;
   private final ImageCache baseCache;
   private volatile ImageCache image = ImageCache.EMPTY;
+
+  /** The debts of the other tenants that run this module. Null until one of them falls back. */
+  private volatile @Nullable Map<Integer, TenantAccount> accountsByOtherTenantId;
 
   /** Whether it has run since the last search for idle modules. A lost update evicts it early. */
   private boolean isUsed = true;
@@ -53,6 +60,33 @@ final class ActiveModule implements TierServices.Evictable {
 
   ImageCache getImage() {
     return image;
+  }
+
+  /**
+   * Returns the account with the debt of the callback's tenant, or null if it has none. Usually no
+   * tenant has one, and then {@code host} is not asked for the tenant.
+   */
+  @Nullable TenantAccount findDebtor(RestartableHost host) {
+    Map<Integer, TenantAccount> others = accountsByOtherTenantId;
+    if (others == null && !account.hasDebt()) {
+      return null;
+    }
+    int tenantId = host.getTenantId();
+    return tenantId == account.tenantId ? account : others == null ? null : others.get(tenantId);
+  }
+
+  /** Adds the {@code fuel} of a callback that fell back to its tenant's debt. */
+  void onFallback(int tenantId, long fuel) {
+    (tenantId == account.tenantId ? account : openOtherAccount(tenantId)).onFallback(fuel);
+  }
+
+  private synchronized TenantAccount openOtherAccount(int tenantId) {
+    Map<Integer, TenantAccount> others = accountsByOtherTenantId;
+    if (others == null) {
+      others = new ConcurrentHashMap<>();
+      accountsByOtherTenantId = others;
+    }
+    return others.computeIfAbsent(tenantId, TenantAccount::new);
   }
 
   void markUsed() {

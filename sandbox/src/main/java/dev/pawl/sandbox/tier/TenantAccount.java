@@ -27,6 +27,10 @@ final class TenantAccount {
     this.tenantId = tenantId;
   }
 
+  boolean hasDebt() {
+    return debtFuel > 0;
+  }
+
   /** Returns whether its callbacks start on the interpreter, because most of them fall back. */
   boolean isDemoted() {
     return debtFuel > MAX_DEBT_FUEL;

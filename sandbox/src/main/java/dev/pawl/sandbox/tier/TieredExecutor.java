@@ -59,6 +59,7 @@ final class TieredExecutor implements GuestExecutor {
   private Mode mode = Mode.COLD;
   private @Nullable TieredModule module;
   private @Nullable ActiveModule active;
+  private @Nullable TenantAccount debtor;
   private @Nullable RestartableHost host;
   private @Nullable ProfileRecorder recorder;
   private Callback callback = Callback.MESSAGE;
@@ -102,7 +103,12 @@ final class TieredExecutor implements GuestExecutor {
       this.active = active;
     }
     boolean hasCode = active != null && active.unit.getCode() != null;
-    if (active == null || !hasCode || active.account.isDemoted()) {
+    TenantAccount debtor =
+        active == null || !hasCode ? null : active.findDebtor(requireNonNull(restartable));
+    if (this.debtor != debtor) {
+      this.debtor = debtor;
+    }
+    if (active == null || !hasCode || (debtor != null && debtor.isDemoted())) {
       setMode(
           hasCode ? Mode.DEMOTED : Mode.COLD,
           active == null || hasCode ? null : active.unit.createColdRecorder());
@@ -204,7 +210,9 @@ final class TieredExecutor implements GuestExecutor {
       return startInterpreter(Mode.COMPARISON, current.unit.createSampleRecorder(), sliceFuel);
     }
     fuelUsed = nativeFuel;
-    current.account.onNativeCallback(nativeFuel);
+    if (debtor != null) {
+      debtor.onNativeCallback(nativeFuel);
+    }
     services.count(TierEvent.CALLBACKS);
     return true;
   }
@@ -255,9 +263,9 @@ final class TieredExecutor implements GuestExecutor {
     current.markUsed();
     current.unit.onInterpreted(fuel, recorder);
     if (mode == Mode.FALLBACK) {
-      current.account.onFallback(fuel);
+      current.onFallback(requireNonNull(host).getTenantId(), fuel);
     } else if (mode == Mode.DEMOTED) {
-      current.account.onDemotedCallback(fuel);
+      requireNonNull(debtor).onDemotedCallback(fuel);
       services.count(TierEvent.DEMOTED_CALLBACKS);
     }
     return mode != Mode.COMPARISON || endComparison(current, sliceFuel);

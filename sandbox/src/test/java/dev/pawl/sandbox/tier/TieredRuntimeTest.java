@@ -1,5 +1,6 @@
 package dev.pawl.sandbox.tier;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -101,12 +102,18 @@ class TieredRuntimeTest {
    * Compares each callback with the interpreter, and returns how many machine code has finished.
    */
   private long runCallbacks(GuestModule module, int argument, int count) {
+    return runCallbacks(TENANT_ID, module, argument, count);
+  }
+
+  private long runCallbacks(int tenantId, GuestModule module, int argument, int count) {
     Outcome expected =
         Outcome.run(
             interpreter, ((TieredModule) module).compiled, argument, FUEL_LIMIT, FUEL_LIMIT);
     long previousCount = countNativeRuns();
     for (int index = 0; index < count; index++) {
-      assertThat(Outcome.run(executor, module, argument, FUEL_LIMIT, 3_000)).isEqualTo(expected);
+      RecordingHost host = new RecordingHost();
+      host.tenantId = tenantId;
+      assertThat(Outcome.run(executor, module, argument, FUEL_LIMIT, 3_000, host)).isEqualTo(expected);
       runTasks();
     }
     return countNativeRuns() - previousCount;
@@ -156,26 +163,30 @@ class TieredRuntimeTest {
     GuestModule module = activate(TENANT_ID);
     GuestModule other = activate(TENANT_ID + 1);
     runCallbacks(module, 0, 20);
-    runCallbacks(other, 0, 20);
+    runCallbacks(TENANT_ID + 1, other, 0, 20);
     runCallbacks(module, -1, 2_000);
     long fallbackCount = runtime.getCount(TierEvent.FALLBACKS);
     runCallbacks(module, -1, 900);
     assertThat(runtime.getCount(TierEvent.FALLBACKS) - fallbackCount).isBetween(95L, 105L);
-    assertThat(runCallbacks(other, 0, 10)).isEqualTo(10);
+    assertThat(runCallbacks(TENANT_ID + 1, other, 0, 10)).isEqualTo(10);
     assertThat(runCallbacks(module, 0, 100)).isGreaterThan(90);
   }
 
-  @Test
-  @ExpectedFailure(value = "shared-binary-demotion", message = "native callbacks")
-  void fallbacksOfASharedBinaryDoNotDemoteItsFirstTenant() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {TENANT_ID, TENANT_ID + 1})
+  void fallbacksOfASharedBinaryDemoteOnlyTheirOwnTenant(int demotedTenantId) throws Exception {
+    int otherTenantId = demotedTenantId == TENANT_ID ? TENANT_ID + 1 : TENANT_ID;
     GuestModule shared = activate(TENANT_ID);
     runtime.activate(shared, TENANT_ID + 1, "shared");
-    GuestModule own = activate(TENANT_ID);
+    GuestModule own = activate(otherTenantId);
     runCallbacks(shared, 0, 20);
-    runCallbacks(own, 0, 20);
-    runCallbacks(shared, -1, 2_000);
+    runCallbacks(otherTenantId, own, 0, 20);
+    runCallbacks(demotedTenantId, shared, -1, 2_000);
 
-    assertThat(runCallbacks(own, 0, 10)).as("native callbacks").isEqualTo(10);
+    assertThat(runtime.getCount(TierEvent.DEMOTED_CALLBACKS)).isPositive();
+    assertThat(runCallbacks(otherTenantId, own, 0, 10)).isEqualTo(10);
+    assertThat(runCallbacks(otherTenantId, shared, 0, 10)).isEqualTo(10);
+    assertThat(runCallbacks(demotedTenantId, shared, 0, 100)).isGreaterThan(90);
   }
 
   @Test
