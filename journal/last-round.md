@@ -46,7 +46,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [admin6/03](bugs/admin6-03.md) | fixed by the [ledger](restore-ledger.md) | `CommandsTest.revocationBeforeClusterVersion3IsRememberedOrInDoubt`, `BackupLedgerTest.tokenThatWasRevokedAndRemovedBeforeClusterVersion3ReturnsSuspended` |
 | [backlog-distance](bugs/backlog-distance.md) | fixed in 0.3.0, see [examples as functions](examples-as-functions.md) | `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` |
 | [backup9/06](bugs/backup9-06.md) | no bug: an upgrade step | `CommandsTest.restoreThatNamesNoSavedTenantsKeepsATokenRevokedBeforeClusterVersion3` |
-| [budgets11/01](bugs/budgets11-01.md) | partly fixed | `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`, `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` (fails) |
+| [budgets11/01](bugs/budgets11-01.md) | fixed | `MemoryBoundsTest.aSourceCreatesNoStreamTableWhileItsTenantIsRefusedForMemory`, `MemoryBoundsTest.streamTablesOfOneTenantDoNotRefuseAnother` |
 | [budgets11/02](memory-accounts.md) | fixed | `HeapAccountingTest`, `SoakTest.hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage` |
 | [budgets11/03](event-streams.md) | fixed | `OutputWatcherTest.idleConsumerSendsOneReadInAll` |
 | [tenant/07](history-shares.md) | fixed in 0.3.0 | `HistoryShareTest.burstOfOneTenantEvictsNoHistoryOfAnother` |

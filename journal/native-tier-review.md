@@ -98,6 +98,7 @@ All of the packages `verifier` and `runner`; `tier` without its two small declar
 |---|---|
 | A route that changed between slices retired a script engine | A comparison has no verdict if the catalog's revision changed during it |
 | A recursion ran 13 slices in one | A path with calls tests the fuel after 128 words, not 1,024. The profiled scripts took 44.0, 41.6 and 36.0 µs instead of 40.3, 39.8 and 35.3, in alternating runs |
+| Found later: fallbacks of a shared binary demoted the tenant that had deployed it first | Each is charged to the tenant whose callback it was. The executor asks for the tenant only while the module or its first tenant has a debt |
 | Huge pages for reads of the shadow | Only the writable parts get them. This has no test, and the 8 MiB of page tables per executor are still uncharged |
 
 The first two have tests in `TieredRuntimeTest`, which failed before the change. A compilation's heap is still uncharged.

@@ -12,13 +12,14 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.replication.StateMachine;
-import dev.pawl.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What all partitions of a node hold together, as leaders and as followers. */
 class MemoryBoundsTest {
@@ -266,27 +267,53 @@ class MemoryBoundsTest {
     fixture.call(createOpen(2, 0));
   }
 
-  @Test
-  @ExpectedFailure(value = "budgets11/01", message = "message of another tenant")
-  void streamTablesOfOneTenantDoNotRefuseAnother() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void streamTablesOfOneTenantDoNotRefuseAnother(boolean opensSources) {
     PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
-    int streamCount = 40;
+    int streamCount = 200;
     fixture.changeCatalog(catalog -> catalog.addStreamsWithModules(streamCount));
-    externalBytes.set(memory.getInstanceBytes() - (16 << 10));
+    fixture.send(2, "k", "size " + Limits.MAX_STATE_BYTES);
+    externalBytes.set(memory.getInstanceBytes() - 128 * MIB - (64 << 10));
     fixture.runTurns(1);
 
+    int refusalCount = 0;
     for (int index = 1; index <= streamCount; index++) {
       int streamId = FakeCatalog.LAST_STREAM_ID + index;
       try {
-        fixture.call(createOpen(streamId, 0));
+        if (opensSources) {
+          fixture.call(createOpen(streamId, 0));
+        } else if (fixture.send(streamId, "k", "append a").startsWith("QUOTA_EXCEEDED")) {
+          refusalCount++;
+        }
       } catch (PawlException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+        refusalCount++;
       }
+      fixture.advanceMillis(1_000);
     }
 
-    assertThat(fixture.send(2, "k", "append a"))
-        .as("message of another tenant")
-        .isEqualTo("APPLIED");
+    assertThat(refusalCount).isBetween(150, 190);
+    assertThat(memory.getTenantLimitPermille()).isEqualTo(Long.MAX_VALUE);
+    assertThat(fixture.send(2, "k", "size 1")).isEqualTo("APPLIED");
+    assertThat(fixture.send(FakeCatalog.LAST_STREAM_ID + 1, "k", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void theTenantWithMostStreamTablesIsRefusedBeforeOneWithMoreData() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    int streamCount = 40;
+    fixture.changeCatalog(catalog -> catalog.addStreamsWithModules(streamCount));
+    fixture.send(2, "k", "size 60000");
+    for (int index = 1; index <= streamCount; index++) {
+      fixture.call(createOpen(FakeCatalog.LAST_STREAM_ID + index, 0));
+    }
+
+    externalBytes.set(memory.getInstanceBytes() - 64 * MIB);
+    fixture.runTurns(1);
+
+    assertThat(fixture.send(1, "k", "append a")).startsWith("QUOTA_EXCEEDED");
+    assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
   }
 
   @Test

@@ -22,7 +22,12 @@ public record Outcome(
   }
 
   public static Outcome run(
-      GuestExecutor executor, GuestModule module, int timerId, long fuelLimit, long sliceFuel, RecordingHost host) {
+      GuestExecutor executor,
+      GuestModule module,
+      int timerId,
+      long fuelLimit,
+      long sliceFuel,
+      RecordingHost host) {
     boolean hasEnded = executor.start(module, Callback.TIMER, timerId, fuelLimit, sliceFuel, host);
     while (!hasEnded) {
       hasEnded = executor.resume(sliceFuel);

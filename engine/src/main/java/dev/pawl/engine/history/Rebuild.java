@@ -203,7 +203,7 @@ final class Rebuild {
       return failure;
     }
     int oldSize = Instances.viewState(instance, new Slice()).getLength();
-    return quotas.checkPut(stream.tenant(), false, copy.getInstance().getState().length > oldSize);
+    return quotas.checkPut(stream, false, copy.getInstance().getState().length > oldSize);
   }
 
   /** A leader may have replaced an instance, and lost its leadership before it answered. */

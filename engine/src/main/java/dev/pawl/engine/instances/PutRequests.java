@@ -182,7 +182,7 @@ final class PutRequests {
       addsInstance |= !Instances.exists(instance);
       addsState |= state.state().length > Instances.viewState(instance, new Slice()).getLength();
     }
-    Failure refusal = quotas.checkPut(stream.tenant(), addsInstance, addsState);
+    Failure refusal = quotas.checkPut(stream, addsInstance, addsState);
     if (refusal != null) {
       throw refusal.toException();
     }

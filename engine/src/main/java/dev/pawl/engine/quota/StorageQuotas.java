@@ -71,6 +71,15 @@ public final class StorageQuotas {
   /** About what an instance or a timer takes on a volume, besides its state. */
   private static final int ROW_BYTES = 128;
 
+  /** About the memory of a stream's table in one partition, with some timers and outputs. */
+  private static final int STREAM_TABLE_BYTES = 2 << 10;
+
+  /** The index of this much stored data takes as much memory as a stream's table. */
+  private static final long STORED_BYTES_PER_STREAM_TABLE = 50L * STREAM_TABLE_BYTES;
+
+  /** A tenant may have this many stream tables in a partition, however few it leaves free. */
+  private static final int MIN_STREAM_TABLE_COUNT = 4;
+
   private final int partitionId;
   private final Replica replica;
   private final PartitionState state;
@@ -88,6 +97,9 @@ public final class StorageQuotas {
 
   /** Like {@link #volumeLimitBytes}, for the memory that the replicas' tables and indexes leave. */
   private long memoryLimitBytes = Long.MAX_VALUE;
+
+  /** How many more stream tables fit before the partition refuses tenants for memory. */
+  private long freeTableCount = Long.MAX_VALUE;
 
   public StorageQuotas(
       int partitionId,
@@ -122,7 +134,8 @@ public final class StorageQuotas {
     memoryLimitBytes =
         permille == Long.MAX_VALUE
             ? Long.MAX_VALUE
-            : Math.ceilDiv(permille * (getStoredBytes(streams.getTotal()) + 1), 1_000);
+            : Math.ceilDiv(permille * (getMemoryWeightBytes(streams.getTotal()) + 1), 1_000);
+    freeTableCount = memory.getFreeTableBytesPerReplica() / STREAM_TABLE_BYTES;
   }
 
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
@@ -159,6 +172,7 @@ public final class StorageQuotas {
     long factor = 2L * tenant.getPartitionCount();
     return volumeLimitBytes == Long.MAX_VALUE
         && memoryLimitBytes == Long.MAX_VALUE
+        && total.streamCount < freeTableCount
         && getQueuedBytes(total) * factor < quotas.backlogBytes()
         && total.get(Resource.STATE_BYTES) * factor < quotas.stateBytes()
         && total.get(Resource.TIMERS) * factor < quotas.timerCount()
@@ -169,6 +183,11 @@ public final class StorageQuotas {
     return usage.get(Resource.STATE_BYTES)
         + getQueuedBytes(usage)
         + ROW_BYTES * (usage.get(Resource.INSTANCES) + usage.get(Resource.TIMERS));
+  }
+
+  /** Returns the stored bytes whose index would take as much memory as {@code usage} does. */
+  private static long getMemoryWeightBytes(ResourceUsage usage) {
+    return getStoredBytes(usage) + usage.streamCount * STORED_BYTES_PER_STREAM_TABLE;
   }
 
   private static long getQueuedBytes(ResourceUsage usage) {
@@ -186,11 +205,9 @@ public final class StorageQuotas {
       return null;
     }
     long storedBytes = getStoredBytes(streams.getTenantUsage(tenant.getId()));
-    if (storedBytes >= memoryLimitBytes) {
-      return checkMemory(tenant);
-    }
-    if (storedBytes < volumeLimitBytes) {
-      return null;
+    Failure refusal = checkMemory(tenant);
+    if (refusal != null || storedBytes < volumeLimitBytes) {
+      return refusal;
     }
     return Failure.of(
         ErrorCode.QUOTA_EXCEEDED,
@@ -200,15 +217,32 @@ public final class StorageQuotas {
   }
 
   private @Nullable Failure checkMemory(Tenant tenant) {
-    long storedBytes = getStoredBytes(streams.getTenantUsage(tenant.getId()));
-    if (storedBytes < memoryLimitBytes) {
+    long weightBytes = getMemoryWeightBytes(streams.getTenantUsage(tenant.getId()));
+    if (weightBytes < memoryLimitBytes) {
       return null;
     }
     return Failure.of(
         ErrorCode.QUOTA_EXCEEDED,
         ("the memory of a replica of partition %d is nearly full, so it refuses tenants that store %d bytes or more"
-                + " in it, and this one stores %d; remove data or streams, or have an operator raise memory-mib")
-            .formatted(partitionId, memoryLimitBytes, storedBytes));
+                + " in it, counting %d for each stream, and this one stores %d; remove data or streams, or have an operator raise memory-mib")
+            .formatted(partitionId, memoryLimitBytes, STORED_BYTES_PER_STREAM_TABLE, weightBytes));
+  }
+
+  /**
+   * Returns why a stream that has no table in the partition may not get one, or null. A tenant may
+   * hold no more tables than it leaves free, so its streams alone never get another refused.
+   */
+  private @Nullable Failure checkStreamTable(Tenant tenant, int streamId) {
+    int heldCount = streams.getTenantUsage(tenant.getId()).streamCount;
+    if (heldCount < Math.max(freeTableCount, MIN_STREAM_TABLE_COUNT)
+        || streams.find(streamId) != null) {
+      return null;
+    }
+    return Failure.of(
+        ErrorCode.QUOTA_EXCEEDED,
+        ("the tenant has %d streams in partition %d, but may hold no more than it leaves free, and memory is free for %d;"
+                + " remove streams, or have an operator raise memory-mib")
+            .formatted(heldCount, partitionId, freeTableCount));
   }
 
   /**
@@ -407,6 +441,10 @@ public final class StorageQuotas {
           StoredQuota.BACKLOG_BYTES,
           "; consume and commit its outputs, or delete an unused subscription");
     }
+    Failure refusal = checkStreamTable(tenant, stream.id());
+    if (refusal != null) {
+      return refusal;
+    }
     for (StoredQuota kind : INSTANCE_QUOTAS) {
       if (hasReached(tenant, kind) && (kind != StoredQuota.INSTANCES || isNewKey(modules, key))) {
         return mayOverdraw && tryOverdraw(tenant)
@@ -466,14 +504,16 @@ public final class StorageQuotas {
   }
 
   /** Returns the quota that a put must be refused for, or null. */
-  public @Nullable Failure checkPut(Tenant tenant, boolean addsInstance, boolean addsState) {
+  public @Nullable Failure checkPut(ActiveStream stream, boolean addsInstance, boolean addsState) {
+    Tenant tenant = stream.tenant();
     if (addsState && hasReached(tenant, StoredQuota.STATE_BYTES)) {
       return describeLimit(tenant, StoredQuota.STATE_BYTES, "");
     }
     if (addsInstance && hasReached(tenant, StoredQuota.INSTANCES)) {
       return describeLimit(tenant, StoredQuota.INSTANCES, "");
     }
-    return addsInstance || addsState ? checkVolume(tenant) : null;
+    Failure refusal = addsInstance || addsState ? checkVolume(tenant) : null;
+    return refusal == null ? checkStreamTable(tenant, stream.id()) : refusal;
   }
 
   /**
@@ -508,7 +548,10 @@ public final class StorageQuotas {
    */
   public @Nullable Failure checkOpen(Tenant tenant, int streamId) {
     Failure refusal = checkNewSource(tenant);
-    return refusal == null && streams.find(streamId) == null ? checkMemory(tenant) : refusal;
+    if (refusal == null && streams.find(streamId) == null) {
+      refusal = checkMemory(tenant);
+    }
+    return refusal == null ? checkStreamTable(tenant, streamId) : refusal;
   }
 
   public @Nullable Failure checkNewSource(Tenant tenant) {

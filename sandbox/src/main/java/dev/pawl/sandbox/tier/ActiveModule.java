@@ -1,14 +1,14 @@
 package dev.pawl.sandbox.tier;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import dev.pawl.sandbox.api.RestartableHost;
 import dev.pawl.sandbox.interpreter.CompiledModule;
 import dev.pawl.sandbox.runner.ImageCache;
 import dev.pawl.sandbox.runner.VirtualMemory;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A loaded module that may run as machine code, with the cache of its image. Thread-safe. */
 final class ActiveModule implements TierServices.Evictable {

@@ -1,6 +1,5 @@
 package dev.pawl.sandbox.tier;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -16,7 +15,6 @@ import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.runner.NativePlatform;
 import dev.pawl.sandbox.runner.NativeRunner;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TieredRuntimeTest {
   private static final long FUEL_LIMIT = 1_000_000;
@@ -113,7 +112,8 @@ class TieredRuntimeTest {
     for (int index = 0; index < count; index++) {
       RecordingHost host = new RecordingHost();
       host.tenantId = tenantId;
-      assertThat(Outcome.run(executor, module, argument, FUEL_LIMIT, 3_000, host)).isEqualTo(expected);
+      assertThat(Outcome.run(executor, module, argument, FUEL_LIMIT, 3_000, host))
+          .isEqualTo(expected);
       runTasks();
     }
     return countNativeRuns() - previousCount;

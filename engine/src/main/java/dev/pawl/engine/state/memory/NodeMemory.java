@@ -97,6 +97,11 @@ public final class NodeMemory {
     return Math.max(0, capacities.maxPinnedBytes() / 4 * 3 - getPinnedBytes()) / replicaCount.get();
   }
 
+  /** Returns each replica's part of what is free before {@link #getTenantLimitPermille} falls. */
+  public long getFreeTableBytesPerReplica() {
+    return Math.max(0, capacities.maxPinnedBytes() / 8 * 7 - getPinnedBytes()) / replicaCount.get();
+  }
+
   public long getOutboxBytes() {
     return capacities.outboxBytes();
   }

@@ -21,6 +21,9 @@ public final class ResourceUsage {
   /** Whether this is the usage of a stream's {@link SequenceRows}. */
   public boolean isOfSequences;
 
+  /** Of a tenant's or the partition's usage: the streams that have a table. Not stored. */
+  public int streamCount;
+
   private long sequenceBytes;
 
   public ResourceUsage(@Nullable ResourceUsage parent) {

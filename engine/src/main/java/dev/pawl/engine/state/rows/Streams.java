@@ -107,6 +107,8 @@ public final class Streams implements RowKind {
           usagesByTenantId.computeIfAbsent(tenantId, (int _) -> new ResourceUsage(total));
       stream = new StreamState(streamId, tenantId, new ResourceUsage(tenantUsage));
       streamsById.put(streamId, stream);
+      tenantUsage.streamCount++;
+      total.streamCount++;
     }
     return stream;
   }
@@ -137,7 +139,10 @@ public final class Streams implements RowKind {
   public void remove(StreamState stream) {
     stream.isDropped = false;
     edit(stream).getUsage().clear();
-    streamsById.remove(stream.getId());
+    if (streamsById.remove(stream.getId()) != null) {
+      getTenantUsage(stream.getTenantId()).streamCount--;
+      total.streamCount--;
+    }
   }
 
   @Override
