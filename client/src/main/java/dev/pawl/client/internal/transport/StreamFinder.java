@@ -29,6 +29,9 @@ import java.util.function.IntFunction;
 public final class StreamFinder {
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(500);
 
+  /** A partition may take the elapsed time divided by this, so that slow ones answer too. */
+  private static final int BACKOFF_DIVISOR = 4;
+
   private final ClusterClient client;
   private final RecentStreamIds recentIds;
   private final Duration timeout;
@@ -139,12 +142,14 @@ public final class StreamFinder {
     List<Integer> partitions = client.listPartitions(streamId);
     int index = nextIndex % partitions.size();
     while (true) {
+      long attemptNanos =
+          Math.max(LEADER_TIMEOUT.toNanos(), (System.nanoTime() - startNanos) / BACKOFF_DIVISOR);
       try {
         return await(
             client.call(
                 partitions.get(index),
                 new CheckStream(streamId),
-                client.extendTimeout(LEADER_TIMEOUT)));
+                client.extendTimeout(Duration.ofNanos(attemptNanos))));
       } catch (PawlException e) {
         if (!Retries.isRetriable(e.getCode())
             || client.isClosed()

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -125,6 +126,24 @@ class StreamFinderTest extends FakeClusterTestBase {
 
     assertThat(client.findStream("tenant", "stream").id()).isEqualTo(2);
     assertThat(cluster.receivedRequests).contains(new CheckStream(1));
+  }
+
+  @Test
+  void nameResolvesWhileEveryPartitionAnswersSlowly() {
+    cluster.lookupScript =
+        request -> {
+          if (request instanceof DescribeStream) {
+            throw new PawlException(ErrorCode.UNAVAILABLE, "no leader");
+          }
+          return FakeCluster.createStream(1);
+        };
+    cluster.script =
+        request -> {
+          LockSupport.parkNanos(Duration.ofMillis(800).toNanos());
+          return new CheckedStream(FakeCluster.createStream(1));
+        };
+
+    assertThat(createFinder(() -> 0).findStream("tenant", "stream").id()).isEqualTo(1);
   }
 
   @Test
