@@ -107,6 +107,7 @@ final class ExecutionRunner {
             instance,
             Instances.getStateOffset(instance),
             Instances.getTimersOffset(instance),
+            Instances.getEndOffset(instance),
             logs);
   }
 

@@ -78,7 +78,7 @@ public final class CallbackContext implements RestartableHost {
    * Runs the first slice of a callback, and returns whether the callback has ended. Until {@link
    * #finish}, neither {@code newInvocation} nor the state and timers may change.
    *
-   * @param instance an array that ends with the state and then the timers
+   * @param instance an array with the state and then the timers, up to {@code endOffset}
    */
   @SuppressWarnings("ReferenceEquality") // Storing a reference costs a G1 barrier with a fence.
   public boolean start(
@@ -87,14 +87,15 @@ public final class CallbackContext implements RestartableHost {
       byte[] instance,
       int stateOffset,
       int timersOffset,
+      int endOffset,
       LogSink newLogSink) {
     if (invocation != newInvocation || logSink != newLogSink) {
       invocation = newInvocation;
       logSink = newLogSink;
     }
     oldState.wrap(instance, stateOffset, timersOffset - stateOffset);
-    if (timersOffset < instance.length) {
-      oldTimers.wrap(instance, timersOffset, instance.length - timersOffset);
+    if (timersOffset < endOffset) {
+      oldTimers.wrap(instance, timersOffset, endOffset - timersOffset);
     } else {
       oldTimers.wrap(Bytes.EMPTY, 0, 0); // Usually it is that array already.
     }
@@ -204,7 +205,10 @@ public final class CallbackContext implements RestartableHost {
     }
     timers.read(0, timersCopy, 0, timers.getSize());
     return Timers.getEarliestMillis(timersCopy, 0, timers.getSize())
-        < Timers.getEarliestMillis(oldTimers.getArray(), oldTimers.getOffset());
+        < Timers.getEarliestMillis(
+            oldTimers.getArray(),
+            oldTimers.getOffset(),
+            oldTimers.getOffset() + oldTimers.getLength());
   }
 
   /** Returns the number of the last callback's outputs and sends, or 1 for its trap. */

@@ -66,7 +66,7 @@ public final class DetachedInstance {
       CallbackContext.LogSink logSink) {
     byte[] instance = Arrays.copyOf(state, state.length + timers.length);
     System.arraycopy(timers, 0, instance, state.length, timers.length);
-    return context.start(module, invocation, instance, 0, state.length, logSink);
+    return context.start(module, invocation, instance, 0, state.length, instance.length, logSink);
   }
 
   /** Applies the effects of the callback that has ended. */

@@ -37,13 +37,7 @@ public final class Timers {
     return earliest;
   }
 
-  /**
-   * Returns the earliest deadline of the timers from {@code offset} to the end of {@code array}.
-   */
-  public static long getEarliestMillis(byte[] array, int offset) {
-    return getEarliestMillis(array, offset, array.length);
-  }
-
+  /** Returns the earliest deadline of the timers from {@code offset} up to {@code end}. */
   public static long getEarliestMillis(byte[] array, int offset, int end) {
     long earliestMillis = Long.MAX_VALUE;
     for (int start = offset; start < end; start += TIMER_BYTES) {

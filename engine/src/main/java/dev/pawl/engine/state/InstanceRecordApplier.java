@@ -61,7 +61,8 @@ final class InstanceRecordApplier {
       int stateOffset = Instances.getStateOffset(instance);
       int timersOffset = stateOffset + Instances.getStateSize(instance);
       long statePages = Delta.applyInPlace(effects, instance, stateOffset, timersOffset);
-      long timerPages = Delta.applyInPlace(effects, instance, timersOffset, instance.length);
+      long timerPages =
+          Delta.applyInPlace(effects, instance, timersOffset, Instances.getEndOffset(instance));
       markDirty(instance, statePages | timerPages);
     }
     applyEffects(record, record.getGeneration());
@@ -221,17 +222,12 @@ final class InstanceRecordApplier {
 
   private byte[] applyEditDelta(int slot) {
     byte[] before = table.get(slot);
-    collector.unmarkLogged(before);
-    int oldSize = Instances.getStateSize(before);
+    Slice oldState = Slice.of(Instances.viewState(before, new Slice()).toByteArray());
+    int oldSize = oldState.getLength();
     int newSize = EditDelta.readNewSize(effects, oldSize);
-    byte[] instance = Instances.copyWithoutState(before, newSize);
+    byte[] instance = replace(slot, newSize, Instances.getTimersSize(before));
     int keptLength =
-        EditDelta.applyEdits(
-            effects,
-            Instances.viewState(before, new Slice()),
-            instance,
-            Instances.getStateOffset(instance));
-    table.replace(slot, instance);
+        EditDelta.applyEdits(effects, oldState, instance, Instances.getStateOffset(instance));
     return markDirty(instance, HEAD_PAGE | Delta.getPages(keptLength, Math.max(oldSize, newSize)));
   }
 
@@ -318,7 +314,7 @@ final class InstanceRecordApplier {
   private byte[] replace(int slot, int newSize, int timersSize) {
     collector.unmarkLogged(table.get(slot));
     int oldSize = Instances.getStateSize(table.get(slot));
-    byte[] resized = Instances.resize(table.get(slot), newSize, timersSize);
+    byte[] resized = Instances.resizeInPlace(table.get(slot), newSize, timersSize);
     table.replace(slot, resized);
     return markDirty(
         resized,
@@ -330,7 +326,9 @@ final class InstanceRecordApplier {
     long oldMillis = Instances.getWakeupMillis(instance);
     long newMillis = Instances.NO_WAKEUP;
     if (Instances.getTimersSize(instance) > 0) {
-      long deadlineMillis = Timers.getEarliestMillis(instance, Instances.getTimersOffset(instance));
+      long deadlineMillis =
+          Timers.getEarliestMillis(
+              instance, Instances.getTimersOffset(instance), Instances.getEndOffset(instance));
       // A guest that keeps setting timers in the past gets one callback per millisecond.
       newMillis = Math.max(deadlineMillis, state.timeMillis + 1);
       boolean isHandled =

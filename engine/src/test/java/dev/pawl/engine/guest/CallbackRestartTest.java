@@ -71,7 +71,7 @@ class CallbackRestartTest {
       Invocation invocation = new Invocation().setMessage(key, key).setNewValues(1, index, seeds);
       assertThat(
               context.start(
-                  module, invocation, new byte[4], 0, 4, line -> events.add(line.decodeText())))
+                  module, invocation, new byte[4], 0, 4, 4, line -> events.add(line.decodeText())))
           .isTrue();
       events.add(context.hashEffects() + " " + context.getFuelUsed() + " " + context.getTrap());
     }

@@ -61,7 +61,7 @@ public final class InstanceCollector {
     loggedStates.add(instance, entryIndex);
   }
 
-  /** Must precede the replacement of an instance's array. */
+  /** Must precede a change of an instance's size, which may replace its array. */
   public void unmarkLogged(byte[] instance) {
     markDirty(instance, loggedStates.remove(instance));
   }

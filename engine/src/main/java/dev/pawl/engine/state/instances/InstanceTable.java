@@ -160,10 +160,13 @@ public final class InstanceTable {
     return instances[slot];
   }
 
-  /** Puts a resized copy in the slot of its original. */
+  /** Puts a resized instance in the slot of its original. */
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a write barrier.
   public void replace(int slot, byte[] instance) {
-    addUsedBytes(instance.length - instances[slot].length);
-    instances[slot] = instance;
+    if (instance != instances[slot]) {
+      addUsedBytes(instance.length - instances[slot].length);
+      instances[slot] = instance;
+    }
   }
 
   /** Empties a slot. A later instance may move into it. */

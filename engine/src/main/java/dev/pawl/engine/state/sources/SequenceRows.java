@@ -49,7 +49,7 @@ public final class SequenceRows {
   }
 
   public static KeySequences decode(byte[] row, long epoch, KeySequences sequences) {
-    return sequences.decode(row, Instances.getStateOffset(row), row.length, epoch);
+    return sequences.decode(row, Instances.getStateOffset(row), Instances.getEndOffset(row), epoch);
   }
 
   /**
