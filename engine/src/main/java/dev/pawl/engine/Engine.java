@@ -146,6 +146,15 @@ public final class Engine implements StateMachine.Factory {
     }
   }
 
+  /** Runs the messages that {@link #onClientFrame} has left for the end of the turn. */
+  public void runArrivedMessages(int partitionId) {
+    Partition partition = partitionsById.get(partitionId);
+    Leader leader = partition == null ? null : partition.getLeader();
+    if (leader != null) {
+      leader.runArrivedMessages();
+    }
+  }
+
   private static void refuse(ClientSession session, byte[] frame, Failure failure) {
     session.send(
         Frames.encodeFailure(Frames.getRequestId(frame), Frames.getGroupId(frame), failure));

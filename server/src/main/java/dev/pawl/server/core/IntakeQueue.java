@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -94,9 +95,12 @@ final class IntakeQueue {
   /**
    * Passes the frames that are due to {@code handler}, for at most {@link #BUDGET_NANOS}.
    *
+   * @param onGroupDrained takes the id of a group whose frames have all been passed, and runs the
+   *     messages that {@code handler} has held back, so that their time counts too
    * @param isCongested takes a group id
    */
-  void runDueFrames(Consumer<Arrival> handler, IntPredicate isCongested) {
+  void runDueFrames(
+      Consumer<Arrival> handler, IntConsumer onGroupDrained, IntPredicate isCongested) {
     long startNanos = clock.getMonotonicNanos();
     if (!hasExceededBudget && startNanos >= nextTickNanos && isTickScheduled.get()) {
       startTick(startNanos);
@@ -112,6 +116,9 @@ final class IntakeQueue {
           forwardedPool.release(group.getKey(), arrival.frame().length);
         }
         handler.accept(arrival);
+        if (arrivals.isEmpty()) {
+          onGroupDrained.accept(group.getKey());
+        }
         hasExceededBudget = clock.getMonotonicNanos() - startNanos >= BUDGET_NANOS;
       }
       if (arrivals.isEmpty()) {

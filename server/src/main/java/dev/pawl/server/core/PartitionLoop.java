@@ -168,7 +168,7 @@ final class PartitionLoop implements NodeLoop {
     for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
       task.run();
     }
-    intake.runDueFrames(this::onClientFrame, engine::isCongested);
+    intake.runDueFrames(this::onClientFrame, engine::runArrivedMessages, engine::isCongested);
     engine.endTurn();
     sampler.onEntriesProposed();
     host.endTurn();

@@ -118,6 +118,15 @@ class IntakeQueueTest {
   }
 
   @Test
+  void messagesThatRunAfterTheirPartitionsLastFrameCountTowardTheBudget() {
+    addFrame(1, 1);
+    addFrame(2, 2);
+    addFrame(3, 1);
+    assertThat(runTurn(0, IntakeQueue.BUDGET_NANOS)).containsExactly(1L, 3L);
+    assertThat(runTurn(0, IntakeQueue.BUDGET_NANOS)).containsExactly(2L);
+  }
+
+  @Test
   void congestedPartitionKeepsItsFramesInOrderAndDelaysNoOther() {
     congestedGroupIds.add(1);
     addFrame(1, 1);
@@ -208,12 +217,17 @@ class IntakeQueueTest {
 
   /** Returns the request ids of the frames that ran. */
   private List<Long> runTurn(long nanosPerFrame) {
+    return runTurn(nanosPerFrame, 0);
+  }
+
+  private List<Long> runTurn(long nanosPerFrame, long nanosPerGroup) {
     List<Long> requestIds = new ArrayList<>();
     queue.runDueFrames(
         arrival -> {
           requestIds.add(Frames.getRequestId(arrival.frame()));
           nowNanos += nanosPerFrame;
         },
+        _ -> nowNanos += nanosPerGroup,
         congestedGroupIds::contains);
     return requestIds;
   }
