@@ -63,9 +63,9 @@ class ArchitectureTest {
           client           | protocol
           input            | protocol client
           backup           | protocol client
-          connectors       | protocol client server.local
+          connectors       | protocol client input server.local
           server.core      | protocol sandbox storage replication engine control
-          server.config    | protocol client
+          server.config    | protocol client input
           server.loop      | protocol
           server.transport | protocol replication server.config server.core
           """)

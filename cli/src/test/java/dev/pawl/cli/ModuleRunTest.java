@@ -1,5 +1,6 @@
 package dev.pawl.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -73,6 +74,22 @@ class ModuleRunTest {
         CommandResult.execute("module", "run", script.toString(), "--input", input.toString());
 
     assertThat(result.out()).contains("[{\"time\":1767225602,", "traps: 0", "limit 100000000");
+  }
+
+  @Test
+  void readsAScriptInUtf16() throws IOException {
+    Path script =
+        Files.writeString(
+            directory.resolve("rule.js"),
+            "\uFEFFexport function onMessage(message, context) {\r\n context.emit('Köln'); }",
+            UTF_16LE);
+    Path input =
+        Files.writeString(directory.resolve("input.jsonl"), "{\"key\": \"k\", \"payload\": 1}");
+
+    CommandResult result =
+        CommandResult.execute("module", "run", script.toString(), "--input", input.toString());
+
+    assertThat(result.out()).contains("output k (line 1): \"Köln\"");
   }
 
   @Test

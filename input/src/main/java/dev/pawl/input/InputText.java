@@ -1,5 +1,8 @@
 package dev.pawl.input;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
@@ -8,6 +11,8 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -49,6 +54,14 @@ public final class InputText {
             .onMalformedInput(CodingErrorAction.REPLACE)
             .onUnmappableCharacter(CodingErrorAction.REPLACE)
             .replaceWith(UNDECODABLE));
+  }
+
+  /** Converts text that starts with a byte order mark of UTF-16. Returns other bytes unchanged. */
+  public static byte[] convertUtf16ToUtf8(byte[] bytes) {
+    boolean isUtf16 =
+        Stream.of(ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .anyMatch(mark -> Arrays.equals(mark.getBytes(), Arrays.copyOf(bytes, mark.length())));
+    return isUtf16 ? new String(bytes, UTF_16).getBytes(UTF_8) : bytes;
   }
 
   /** Returns whether {@code text} has no undecodable byte and no unpaired surrogate. */

@@ -59,8 +59,7 @@ public final class InstanceStateReader {
           ? null
           : new Line(parser.currentTokenLocation().getLineNr(), readObject(parser, overwrites));
     } catch (JsonProcessingException e) {
-      throw createError(
-          parser, ErrorCode.INVALID_ARGUMENT, "invalid JSON: " + e.getOriginalMessage());
+      throw createError(parser, ErrorCode.INVALID_ARGUMENT, JsonRowReader.describeSyntaxError(e));
     } catch (IllegalArgumentException e) {
       throw createError(
           parser, ErrorCode.INVALID_ARGUMENT, "state_base64 is not base64: " + e.getMessage());

@@ -131,8 +131,7 @@ public final class JsonRowReader implements RowReader {
       if (!isInsideRow) {
         builder.startRow(parser.currentLocation().getLineNr());
       }
-      String cause = PARSER_DETAILS.matcher(e.getOriginalMessage()).replaceFirst("");
-      throw builder.createError("invalid JSON: " + builder.checkText(cause));
+      throw builder.createError(builder.checkText(describeSyntaxError(e)));
     }
   }
 
@@ -140,6 +139,11 @@ public final class JsonRowReader implements RowReader {
   public void close() throws IOException {
     builder.close();
     parser.close();
+  }
+
+  /** Omits the parser's advice on its own settings, which a user cannot change. */
+  static String describeSyntaxError(JsonProcessingException error) {
+    return "invalid JSON: " + PARSER_DETAILS.matcher(error.getOriginalMessage()).replaceFirst("");
   }
 
   /** Skips the brackets of top-level arrays, and returns whether a value follows. */

@@ -1,5 +1,6 @@
 package dev.pawl.server;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.SendStatus;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.frames.NodeTrustManager;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
@@ -94,6 +96,19 @@ class RotationTest {
 
     new TlsFiles(combined, combined, own.caCertificate()).requireMatchingKey();
     assertThatThrownBy(mixed::requireMatchingKey).hasMessageContaining("is not the key of");
+  }
+
+  @Test
+  void readsPemFilesWithAByteOrderMarkAndNamesAnotherEncoding() throws IOException {
+    TlsFiles files = generateConfig("own").tls();
+    for (Path file : List.of(files.certificate(), files.privateKey())) {
+      Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
+    }
+    Files.writeString(files.caCertificate(), Files.readString(files.caCertificate()), UTF_16);
+
+    files.requireMatchingKey();
+    assertThatThrownBy(() -> NodeTrustManager.read(files.caCertificate()))
+        .hasMessageContaining("ca.pem is not a PEM file in UTF-8");
   }
 
   private static void checkExpiry(ClientOptions operator) throws InterruptedException {

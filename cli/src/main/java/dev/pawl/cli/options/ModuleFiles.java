@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.client.WarmUp;
 import dev.pawl.input.InputRow;
+import dev.pawl.input.InputText;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
@@ -30,9 +31,10 @@ public final class ModuleFiles {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, file + " is a directory, not a .wasm, .wat or .js file");
     } else if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".wat")) {
-      return readBytes(file, "module", Limits.MAX_MODULE_BYTES);
+      return InputText.convertUtf16ToUtf8(readBytes(file, "module", Limits.MAX_MODULE_BYTES));
     }
-    String text = new String(readBytes(file, "module", MAX_TEXT_BYTES), UTF_8);
+    String text =
+        new String(InputText.convertUtf16ToUtf8(readBytes(file, "module", MAX_TEXT_BYTES)), UTF_8);
     try {
       return WatCompiler.compile(text.startsWith("\uFEFF") ? text.substring(1) : text);
     } catch (InvalidModuleException e) {

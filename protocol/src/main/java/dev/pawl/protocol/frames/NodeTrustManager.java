@@ -51,11 +51,13 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
           CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
               .map(X509Certificate.class::cast)
               .toList();
-      if (certificates.isEmpty()) {
-        throw new CertificateException(file + " contains no certificate");
+      if (!certificates.isEmpty()) {
+        return certificates;
       }
-      return certificates;
+    } catch (CertificateException e) {
+      throw new CertificateException(file + " is not a PEM file in UTF-8: " + e.getMessage(), e);
     }
+    throw new CertificateException(file + " contains no certificate");
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class ModuleDecoder {
     BinaryReader reader = new BinaryReader(wasm);
     if (wasm.length < 8 || reader.readLittleEndian(4) != MAGIC) {
       throw new InvalidModuleException(
-          "not a WebAssembly binary, nor a script that exports onMessage");
+          "not a WebAssembly binary, nor a script that exports onMessage and is in UTF-8");
     }
     reader.require(reader.readLittleEndian(4) == 1, "unknown binary version or a component");
     int previousRank = -1;

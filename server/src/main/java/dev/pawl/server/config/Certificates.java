@@ -1,9 +1,12 @@
 package dev.pawl.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.input.InputText;
 import dev.pawl.protocol.frames.NodeTrustManager;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -176,8 +179,8 @@ final class Certificates {
   }
 
   private static <T> T readPem(Path file, Class<T> type) throws IOException {
-    try (Reader reader = Files.newBufferedReader(file);
-        PEMParser parser = new PEMParser(reader)) {
+    try (InputStream input = Files.newInputStream(file);
+        PEMParser parser = new PEMParser(InputText.decode(input, UTF_8))) {
       for (Object value; (value = parser.readObject()) != null; ) {
         Object content = value instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : value;
         if (type.isInstance(content)) {

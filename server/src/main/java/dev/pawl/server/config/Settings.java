@@ -1,10 +1,8 @@
 package dev.pawl.server.config;
 
+import dev.pawl.input.PropertiesFiles;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.StringWriter;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -26,15 +24,7 @@ final class Settings {
   }
 
   static Settings read(Path file) throws IOException {
-    Properties properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
-    } catch (NoSuchFileException e) {
-      throw new IOException("configuration file " + file + " does not exist", e);
-    }
-    Map<String, String> values = new TreeMap<>();
-    properties.forEach((key, value) -> values.put((String) key, ((String) value).strip()));
-    return new Settings(file, values);
+    return new Settings(file, PropertiesFiles.read(file));
   }
 
   /** Writes the file, which only its owner can read. */

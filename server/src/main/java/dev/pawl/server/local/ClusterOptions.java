@@ -89,7 +89,9 @@ public final class ClusterOptions {
   private Optional<String> findValue(@Nullable String option, String variableName) {
     return option != null || dataDirectory != null
         ? Optional.ofNullable(option)
-        : Optional.ofNullable(System.getenv(variableName)).filter(value -> !value.isEmpty());
+        : Optional.ofNullable(System.getenv(variableName))
+            .map(String::strip)
+            .filter(value -> !value.isEmpty());
   }
 
   private List<Address> parseAddresses(String text) {

@@ -84,7 +84,8 @@ public final class Sockets implements AutoCloseable {
                 .protocols(TLS_PROTOCOL)
                 .build();
       } catch (IllegalArgumentException | GeneralSecurityException e) {
-        throw new IOException("cannot load the TLS files: " + e.getMessage(), e);
+        throw new IOException(
+            "cannot load the TLS files, which must be PEM in UTF-8: " + e.getMessage(), e);
       }
     }
     ioThreads =

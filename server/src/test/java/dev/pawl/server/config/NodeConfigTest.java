@@ -1,5 +1,6 @@
 package dev.pawl.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,14 @@ class NodeConfigTest {
     assertThatThrownBy(() -> readConfig(line))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("node.properties", expectedMessage);
+  }
+
+  @Test
+  void readsAFileThatWindowsSaved() throws IOException {
+    String text = "\uFEFF" + REQUIRED_LINES.replace("\n", "\r\n");
+    Path file = Files.writeString(directory.resolve("node.properties"), text, UTF_16LE);
+
+    assertThat(NodeConfig.read(file).nodeId()).isEqualTo(7);
   }
 
   private NodeConfig readConfig(String extraLines) throws IOException {
