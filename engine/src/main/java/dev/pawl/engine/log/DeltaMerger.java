@@ -13,6 +13,9 @@ final class DeltaMerger {
   /** A key that collides with another only loses a merge. */
   private static final int SLOT_COUNT = 1024;
 
+  /** Stands for the arrays until the first message, which the writer of an extract never has. */
+  private static final int[] NO_INTS = {};
+
   private static final int RETAINED_FIELD_COUNT = 32 << 10;
 
   /** The bits of a slot that locate a message. The others are further bits of its key's hash. */
@@ -26,10 +29,10 @@ final class DeltaMerger {
   private static final int CHECKPOINTS = 4;
 
   /** By hash of the key: one more than the start of its last message's fields, or 0. */
-  private final int[] slots = new int[SLOT_COUNT];
+  private int[] slots = NO_INTS;
 
   /** Has fewer elements than the entry has bytes. */
-  private int[] messageFields = new int[SLOT_COUNT];
+  private int[] messageFields = NO_INTS;
 
   private int fieldCount;
   private int messageSlotIndex;
@@ -42,12 +45,15 @@ final class DeltaMerger {
       Arrays.fill(slots, 0);
     }
     if (messageFields.length > RETAINED_FIELD_COUNT) {
-      messageFields = new int[SLOT_COUNT];
+      messageFields = NO_INTS;
     }
   }
 
   /** Notes a message's subject. {@link #addCheckpoint} follows for each module of its stream. */
   void addMessage(long keyHash, LogRecord subject, int subjectIndex, boolean isMergeable) {
+    if (slots.length == 0) {
+      slots = new int[SLOT_COUNT];
+    }
     isMessageMergeable = isMergeable && fieldCount < START_MASK;
     messageSlotIndex = getSlotIndex(keyHash);
     if (!isMessageMergeable) {
@@ -92,7 +98,7 @@ final class DeltaMerger {
    */
   int tryMerge(
       byte[] records, int streamId, long keyHash, Slice key, Checkpoint[] checkpoints, int count) {
-    int slot = slots[getSlotIndex(keyHash)];
+    int slot = slots.length == 0 ? 0 : slots[getSlotIndex(keyHash)];
     int start = (slot & START_MASK) - 1;
     int[] fields = messageFields;
     if ((slot & ~START_MASK) != getTag(keyHash)

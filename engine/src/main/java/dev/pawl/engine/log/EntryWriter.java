@@ -158,7 +158,7 @@ public final class EntryWriter {
                 records.getArray(), streamId, keyHash, message.getKey(), checkpoints, count)
             : DeltaMerger.NOT_MERGED;
     if (subjectIndex != DeltaMerger.NOT_MERGED) {
-      message.getInput().writeTo(mergedInputs.writeVarint(subjectIndex));
+      writeMergedInput(subjectIndex, message.getInput());
       return true;
     }
     encodeSubject(tenantId, streamId, message.getKey(), message.getInput());
@@ -172,9 +172,13 @@ public final class EntryWriter {
     return encodeSubject(tenantId, streamId, key, input);
   }
 
-  /** Adds a message that was merged into the last subject's. */
-  void writeMergedInput(Slice input) {
-    input.writeTo(mergedInputs.writeVarint(subjectCount - 1));
+  int getSubjectCount() {
+    return subjectCount;
+  }
+
+  /** Adds a message that was merged into that of the subject at {@code subjectIndex}. */
+  void writeMergedInput(int subjectIndex, Slice input) {
+    input.writeTo(mergedInputs.writeVarint(subjectIndex));
   }
 
   private LogRecord encodeSubject(int tenantId, int streamId, Slice key, Slice input) {

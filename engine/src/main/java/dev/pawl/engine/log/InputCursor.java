@@ -59,7 +59,7 @@ public final class InputCursor {
   }
 
   /** Returns the payloads of the messages that were merged into the current subject's. */
-  List<Slice> getMergedPayloads() {
+  private List<Slice> getMergedPayloads() {
     if (mergedPayloadsBySubject == null) {
       mergedPayloadsBySubject = readMergedPayloads(reader.getArray());
     }

@@ -7,6 +7,7 @@ import dev.pawl.storage.HistorySplitter;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -103,6 +104,8 @@ public final class TenantExtracts implements HistorySplitter {
     RecordCursor record = new RecordCursor().openEntry(entry);
     InputCursor inputs = new InputCursor(entry);
     ExtractWriter writer = null;
+    Int2ObjectHashMap<ExtractedSubject> subjectsByIndex = new Int2ObjectHashMap<>();
+    int subjectCount = 0;
     for (int recordIndex = 0; record.advance(); recordIndex++) {
       inputs.follow(record);
       if (record.getType() == RecordType.SUBJECT) {
@@ -111,15 +114,30 @@ public final class TenantExtracts implements HistorySplitter {
                 ? writersByTenantId.computeIfAbsent(
                     record.tenantId, _ -> new ExtractWriter(record.getHeader()))
                 : null;
+        if (writer != null) {
+          subjectsByIndex.put(
+              subjectCount, new ExtractedSubject(writer.entry, writer.entry.getSubjectCount()));
+        }
+        subjectCount++;
       }
       if (writer != null
           && (record.getType() == RecordType.SUBJECT || HistoryParser.hasEvents(record))) {
         writer.addRecord(recordIndex, record, inputs);
       }
     }
+    inputs.visitMergedPayloads(
+        (merged, subjectIndex) -> {
+          ExtractedSubject subject = subjectsByIndex.get(subjectIndex);
+          if (subject != null) {
+            subject.entry.writeMergedInput(subject.index, merged);
+          }
+        });
     writersByTenantId.forEach((id, extract) -> extractsByTenantId.put(id, extract.toByteArray()));
     return extractsByTenantId;
   }
+
+  /** A subject's {@code index} among those of an extract's {@code entry}. */
+  private record ExtractedSubject(EntryWriter entry, int index) {}
 
   private static final class ExtractWriter {
     private final WireWriter recordIndexes = new WireWriter();
@@ -133,11 +151,9 @@ public final class TenantExtracts implements HistorySplitter {
     void addRecord(int recordIndex, RecordCursor record, InputCursor inputs) {
       recordIndexes.writeVarint(recordIndex);
       switch (record.getType()) {
-        case SUBJECT -> {
-          entry.writeSubject(
-              record.tenantId, record.streamId, record.getKey(), inputs.getPayload());
-          inputs.getMergedPayloads().forEach(entry::writeMergedInput);
-        }
+        case SUBJECT ->
+            entry.writeSubject(
+                record.tenantId, record.streamId, record.getKey(), inputs.getPayload());
         case CHECKPOINT -> entry.writeCheckpoint(checkpoint.copyFrom(record, inputs.getSeed()));
         case PUT -> {
           WireReader effects = new WireReader(record.getEffects().toByteArray());

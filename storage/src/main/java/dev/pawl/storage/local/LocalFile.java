@@ -8,16 +8,25 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link LocalFileSystem}. */
 final class LocalFile implements FileHandle {
-  private static final int DIRECT_READ_BYTES = 1 << 20;
+  private static final int DIRECT_READ_BYTES = 2 << 20;
 
   /** Bounds the native buffer that the JDK keeps for each thread. */
   private static final int CACHED_READ_BYTES = 256 << 10;
 
   /** The content is discarded, so threads may overwrite each other's. */
   private static final ByteBuffer PREFETCH_BUFFER = ByteBuffer.allocateDirect(CACHED_READ_BYTES);
+
+  /**
+   * Serves one large direct read at a time. New memory would cost a page fault and a segment of the
+   * device's request for each 4 KiB.
+   */
+  private static final AtomicReference<@Nullable ByteBuffer> IDLE_READ_BUFFER =
+      new AtomicReference<>(WriteBuffers.allocate(DIRECT_READ_BYTES));
 
   private final FileChannel channel;
   private final boolean isDirect;
@@ -84,23 +93,36 @@ final class LocalFile implements FileHandle {
     return buffer.position();
   }
 
-  /** Reads whole blocks into aligned memory, and copies the requested part. */
   private int readDirect(long offset, byte[] target, int length) throws IOException {
     int blockBytes = FileSystem.BLOCK_BYTES;
     int chunkBytes = Math.min(DIRECT_READ_BYTES, Math.ceilDiv(length, blockBytes) * blockBytes);
-    int copiedBytes = 0;
-    try (Arena arena = Arena.ofConfined()) {
-      ByteBuffer chunk = arena.allocate(chunkBytes, blockBytes).asByteBuffer();
-      while (copiedBytes < length) {
-        int skippedBytes = (int) ((offset + copiedBytes) % blockBytes);
-        int readBytes = channel.read(chunk.clear(), offset + copiedBytes - skippedBytes);
-        int usedBytes = Math.min(readBytes - skippedBytes, length - copiedBytes);
-        if (usedBytes <= 0) {
-          break;
-        }
-        chunk.get(skippedBytes, target, copiedBytes, usedBytes);
-        copiedBytes += usedBytes;
+    ByteBuffer shared = chunkBytes > CACHED_READ_BYTES ? IDLE_READ_BUFFER.getAndSet(null) : null;
+    if (shared == null) {
+      try (Arena arena = Arena.ofConfined()) {
+        return readBlocks(
+            offset, target, length, arena.allocate(chunkBytes, blockBytes).asByteBuffer());
       }
+    }
+    try {
+      return readBlocks(offset, target, length, shared.slice(0, chunkBytes));
+    } finally {
+      IDLE_READ_BUFFER.set(shared);
+    }
+  }
+
+  /** Reads whole blocks into the aligned {@code chunk}, and copies the requested part. */
+  private int readBlocks(long offset, byte[] target, int length, ByteBuffer chunk)
+      throws IOException {
+    int copiedBytes = 0;
+    while (copiedBytes < length) {
+      int skippedBytes = (int) ((offset + copiedBytes) % FileSystem.BLOCK_BYTES);
+      int readBytes = channel.read(chunk.clear(), offset + copiedBytes - skippedBytes);
+      int usedBytes = Math.min(readBytes - skippedBytes, length - copiedBytes);
+      if (usedBytes <= 0) {
+        break;
+      }
+      chunk.get(skippedBytes, target, copiedBytes, usedBytes);
+      copiedBytes += usedBytes;
     }
     return copiedBytes;
   }

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -306,12 +307,14 @@ public final class HistoryExtracts {
       return false;
     }
     chains.keySet().removeAll(selection.heavyOwnerIds());
+    IntHashSet heavyOwnerIds = new IntHashSet();
+    heavyOwnerIds.addAll(selection.heavyOwnerIds());
     try {
       return !selection.mayHaveLightOwners()
           || new SegmentExtractor(
                   files,
                   splitter,
-                  ownerId -> !selection.heavyOwnerIds().contains(ownerId),
+                  ownerId -> !heavyOwnerIds.contains(ownerId),
                   chains,
                   getWalStartMillis(),
                   writeMillis)

@@ -26,6 +26,9 @@ final class SegmentExtractor {
   /** A file ends with the entry that brings it to this size, which bounds the memory of reads. */
   private static final int FILE_BYTES = 1 << 20;
 
+  /** Holds several frames, and is no humongous object in any heap. */
+  private static final int READ_BYTES = 1920 << 10;
+
   private final ExtractFiles files;
   private final HistorySplitter splitter;
   private final IntPredicate ownerFilter;
@@ -61,7 +64,8 @@ final class SegmentExtractor {
       return false;
     }
     try (FileHandle file = directory.openFile(path)) {
-      SegmentFrames frames = new SegmentFrames(path, header, endOffset.getAsInt(), file::readBytes);
+      SegmentFrames frames =
+          new SegmentFrames(path, header, endOffset.getAsInt(), READ_BYTES, file::readBytes);
       WalIndex index = new WalIndex();
       while (frames.hasNextFrame()) {
         for (WireReader records = frames.readFrame(); records.hasRemaining(); ) {

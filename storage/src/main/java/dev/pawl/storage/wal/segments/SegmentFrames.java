@@ -5,7 +5,6 @@ import static dev.pawl.storage.wal.segments.SegmentFormat.FIRST_FRAME_OFFSET;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.storage.disk.DamagedDataException;
-import dev.pawl.storage.disk.Scrubber;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -18,12 +17,16 @@ public final class SegmentFrames {
   private final Path path;
   private final SegmentFormat.Header header;
   private final int endOffset;
+  private final int readBytes;
   private final ByteSource source;
   private byte[] bytes = Bytes.EMPTY;
   private int bytesOffset;
   private int offset = FIRST_FRAME_OFFSET;
 
-  public SegmentFrames(Path path, SegmentFormat.Header header, int endOffset, ByteSource source) {
+  /** A frame that spans two reads of {@code readBytes} is read twice, in part. */
+  public SegmentFrames(
+      Path path, SegmentFormat.Header header, int endOffset, int readBytes, ByteSource source) {
+    this.readBytes = readBytes;
     this.path = path;
     this.header = header;
     this.endOffset = endOffset;
@@ -38,7 +41,7 @@ public final class SegmentFrames {
   public WireReader readFrame() throws IOException {
     long stamp = header.getStamp(offset);
     if (offset >= bytesOffset + bytes.length) {
-      fillBuffer(Math.min(Scrubber.READ_BYTES, endOffset - offset));
+      fillBuffer(0);
     }
     int frameBytes = SegmentFormat.getFrameBytes(bytes, offset - bytesOffset, stamp, header);
     if (offset + frameBytes > bytesOffset + bytes.length) {
@@ -57,8 +60,11 @@ public final class SegmentFrames {
     return bytesOffset + records.getPosition();
   }
 
-  private void fillBuffer(int length) throws IOException {
-    bytes = source.readBytes(offset, length);
+  /** Reads the next frame's first block too, so that the following read knows that frame's size. */
+  private void fillBuffer(int frameBytes) throws IOException {
+    int length =
+        Math.max(readBytes, SegmentFormat.roundUpToBlock(frameBytes) + SegmentFormat.BLOCK_BYTES);
+    bytes = source.readBytes(offset, Math.max(frameBytes, Math.min(length, endOffset - offset)));
     bytesOffset = offset;
   }
 }

@@ -77,7 +77,11 @@ public final class SegmentVerifier implements Scrubber.Pass {
     Path path = directory.getSegmentPath(header.segmentNumber());
     SegmentFrames frames =
         new SegmentFrames(
-            path, header, endOffset, (offset, length) -> scrubber.readBytes(path, offset, length));
+            path,
+            header,
+            endOffset,
+            Scrubber.READ_BYTES,
+            (offset, length) -> scrubber.readBytes(path, offset, length));
     while (frames.hasNextFrame() && scrubber.isRunning()) {
       frames.readFrame();
     }

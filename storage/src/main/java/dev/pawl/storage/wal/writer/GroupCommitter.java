@@ -219,10 +219,11 @@ public final class GroupCommitter {
     if (sealDeadlineNanos == NEVER) {
       sealDeadlineNanos = clock.getMonotonicNanos() + maxSegmentSpan.toNanos();
     }
+    writer.addRecord(record, index.getGroup(record.groupId()));
+    // The copy has loaded the entry into this core's cache, without a miss for each message.
     if (record instanceof WalRecord.Entry added) {
       ownerUsage.addEntry(added.groupId(), added.entry(), writer.getSegmentNumber());
     }
-    writer.addRecord(record, index.getGroup(record.groupId()));
   }
 
   private void commitFrame() throws IOException {
