@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>pawl-connectors</artifactId>
-  <description>Kafka source and sink</description>
+  <description>Kafka source and sink, and delivery to webhooks</description>
   <dependencies>
     <dependency>
       <groupId>dev.pawl</groupId>
@@ -16,6 +16,14 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <!-- Kafka's OAuth login needs it, but does not depend on it. -->

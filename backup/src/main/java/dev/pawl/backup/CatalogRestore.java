@@ -32,6 +32,7 @@ import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.StreamBinding;
 import dev.pawl.protocol.values.ConnectorBinding.UsedName;
+import dev.pawl.protocol.values.ConnectorBinding.WebhookBinding;
 import dev.pawl.protocol.values.SliceMap;
 import java.time.Duration;
 import java.time.Instant;
@@ -140,6 +141,13 @@ final class CatalogRestore {
           ErrorCode.UNAVAILABLE,
           "the backup's recreated streams and sinks need cluster version %d; upgrade every node, and check max-cluster-version"
               .formatted(bindingsVersion));
+    }
+    if (current.clusterVersion() < ClusterFeature.WEBHOOKS.getVersion()
+        && listBindings(listStreams()).stream().anyMatch(WebhookBinding.class::isInstance)) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "the backup's webhooks need cluster version %d; run 'pawl cluster upgrade'"
+              .formatted(ClusterFeature.WEBHOOKS.getVersion()));
     }
     lacksClusterSubscription =
         !includesSettings

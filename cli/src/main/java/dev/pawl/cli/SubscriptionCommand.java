@@ -4,10 +4,12 @@ import dev.pawl.cli.options.OutputScopeCommand;
 import dev.pawl.cli.options.StreamName;
 import dev.pawl.cli.terminal.Printer;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.values.Webhook;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,10 +59,31 @@ final class SubscriptionCommand {
         description = "Deletes the 'default' subscriptions in scope, so that they retain nothing.")
     private boolean replacesDefault;
 
+    @Option(
+        names = "--webhook",
+        paramLabel = "URL",
+        description = "Sets the URL to which its outputs are posted, and shows the signing secret.")
+    private @Nullable String webhookUrl;
+
+    @Option(names = "--rotate-secret", description = "Replaces the secret of an existing webhook.")
+    private boolean rotatesSecret;
+
     @Override
     public void run(PawlClient client, Printer printer) {
-      client.getAdmin().createSubscription(findStreamId(client), getName(), replacesDefault);
-      printer.printOutcome("Subscription " + getName() + " is ready.", createRow(getName()));
+      if (rotatesSecret && webhookUrl == null) {
+        throw createUsageError("--rotate-secret needs --webhook");
+      }
+      int streamId = findStreamId(client);
+      if (webhookUrl == null) {
+        client.getAdmin().createSubscription(streamId, getName(), replacesDefault);
+        printer.printOutcome("Subscription " + getName() + " is ready.", createRow(getName()));
+      } else {
+        Webhook webhook =
+            client
+                .getAdmin()
+                .setWebhook(streamId, getName(), webhookUrl, replacesDefault, rotatesSecret);
+        printer.printRecord(Rows.describeWebhook(getName(), webhook));
+      }
     }
   }
 

@@ -146,6 +146,23 @@ class ClientCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void webhookKeepsItsSecretUntilItIsRotated() throws IOException {
+    String[] create = {"subscription", "create", stream, "alerts", "--json", "--replace-default"};
+    String[] withWebhook = concatenate(create, "--webhook", "https://receiver.invalid/a");
+    List<String> secret = run(withWebhook).parseColumn("secret");
+
+    assertThat(secret).singleElement().asString().startsWith("whsec_");
+    assertThat(run(withWebhook).parseColumn("secret")).isEqualTo(secret);
+    assertThat(run(concatenate(withWebhook, "--rotate-secret")).parseColumn("secret"))
+        .hasSize(1)
+        .isNotEqualTo(secret);
+    run(concatenate(create, "--webhook", "receiver.invalid")).assertFailure("INVALID_ARGUMENT");
+    assertThat(run(concatenate(create, "--rotate-secret")).err()).contains("needs --webhook");
+    assertThat(run("subscription", "list", stream, "--json").parseColumn("webhook"))
+        .containsExactly("https://receiver.invalid/a");
+  }
+
+  @Test
   void aBatchIsCommittedOnlyOnceItsCommandHasSucceeded() throws IOException {
     sendCsv(0, 100).assertSuccess();
     List<String> printedBefore = run("outputs", stream, "--json").out().lines().toList();

@@ -47,6 +47,7 @@ import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.CatalogRequest.SetWebhook;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
@@ -78,6 +79,7 @@ import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.frames.Etag;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.Webhook;
 import dev.pawl.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,8 +105,18 @@ public final class Admin {
   /** Some dead letters. {@code nextPageToken} is null after the last page. */
   public record DeadLetterList(List<DeadLetter> deadLetters, @Nullable String nextPageToken) {}
 
-  /** {@code lag} is null while a partition does not answer, or if it was just deleted. */
-  public record SubscriptionStatus(String name, @Nullable SubscriptionLag lag) {}
+  /**
+   * A subscription with its uncommitted outputs.
+   *
+   * @param lag null while a partition does not answer, or if it was just deleted
+   * @param webhookUrl see {@link CatalogRequest.WebhookUrl}
+   */
+  public record SubscriptionStatus(
+      String name, @Nullable SubscriptionLag lag, @Nullable String webhookUrl) {
+    public SubscriptionStatus(String name, @Nullable SubscriptionLag lag) {
+      this(name, lag, null);
+    }
+  }
 
   /** Receives the outcome for one dead letter. {@code failure} is null for a success. */
   public interface DeadLetterListener {
@@ -426,6 +438,16 @@ public final class Admin {
     return catalog.call(new CreateSubscription(streamId, name, replacesDefault));
   }
 
+  /** See {@link SetWebhook}. It generates the secret. */
+  public Webhook setWebhook(
+      int streamId, String name, String url, boolean replacesDefault, boolean rotatesSecret) {
+    return catalog.call(
+        new SetWebhook(
+            new CreateSubscription(streamId, name, replacesDefault),
+            Webhook.generate(url),
+            rotatesSecret));
+  }
+
   /** Tells a subscription that the outputs of the cursor's shard are processed up to it. */
   public void commitCursor(int streamId, String subscription, Cursor cursor) {
     if (cursor.streamPartitions().max().orElse(0) > client.getRouting().getPartitionCount()) {
@@ -446,7 +468,8 @@ public final class Admin {
   public List<SubscriptionStatus> describeSubscriptions(int streamId) {
     List<SubscriptionStatus> statuses = new ArrayList<>();
     boolean isReachable = true;
-    for (Subscription subscription : listSubscriptions(streamId)) {
+    CatalogRequest.Subscriptions listed = catalog.call(new ListSubscriptions(streamId));
+    for (Subscription subscription : listed.subscriptions()) {
       SubscriptionLag lag = null;
       try {
         lag =
@@ -459,7 +482,8 @@ public final class Admin {
           throw e;
         }
       }
-      statuses.add(new SubscriptionStatus(subscription.name(), lag));
+      statuses.add(
+          new SubscriptionStatus(subscription.name(), lag, listed.findWebhookUrl(subscription)));
     }
     return statuses;
   }

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code pawl connector}. */
 @Command(
     name = "connector",
-    description = "Connects Pawl to Kafka.",
+    description = "Connects Pawl to Kafka and to webhooks.",
     subcommands = ConnectorCommand.RunCommand.class)
 public final class ConnectorCommand {
   private ConnectorCommand() {}
@@ -13,6 +13,6 @@ public final class ConnectorCommand {
   @Command(
       name = "run",
       description = "Runs a connector in the foreground.",
-      subcommands = {SourceCommand.class, SinkCommand.class})
+      subcommands = {SourceCommand.class, SinkCommand.class, WebhookCommand.class})
   static final class RunCommand {}
 }

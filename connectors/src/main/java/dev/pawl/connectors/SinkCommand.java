@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 /** {@code pawl connector run sink}. */
 @Command(name = "sink", description = "Writes outputs to a Kafka topic, exactly once.")
-final class SinkCommand extends ConnectorRunner {
+final class SinkCommand extends KafkaConnectorRunner {
   private static final class ScopeOptions {
     @Option(
         names = "--stream",

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 
 /** {@code pawl connector run source}. */
 @Command(name = "source", description = "Sends a Kafka topic to Pawl, exactly once.")
-final class SourceCommand extends ConnectorRunner {
+final class SourceCommand extends KafkaConnectorRunner {
   private static final int ATTEMPTS_PER_WARNING = 30;
 
   private static final class RoutingOptions {

@@ -15,6 +15,7 @@ import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.SinkName;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.values.SliceMap;
+import dev.pawl.protocol.values.Webhook;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -373,7 +374,53 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   @Operation(roles = READ, effect = NONE)
   record ListSubscriptions(int streamId) implements CatalogRequest<Subscriptions> {}
 
-  record Subscriptions(List<Subscription> subscriptions) {}
+  record Subscriptions(List<Subscription> subscriptions, List<WebhookUrl> webhookUrls) {
+    public @Nullable String findWebhookUrl(Subscription subscription) {
+      return webhookUrls.stream()
+          .filter(webhook -> webhook.subscription().equals(subscription.name()))
+          .map(WebhookUrl::url)
+          .findAny()
+          .orElse(null);
+    }
+  }
+
+  /** Only an administrator gets the path and the query of {@code url}. */
+  record WebhookUrl(String subscription, String url) {}
+
+  /**
+   * Creates a stream's subscription unless it exists, and sets its webhook, which it returns.
+   *
+   * @param rotatesSecret whether to replace the secret of an existing webhook
+   */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record SetWebhook(CreateSubscription subscription, Webhook webhook, boolean rotatesSecret)
+      implements CatalogRequest<Webhook> {}
+
+  /**
+   * Lists the webhooks of all tenants, with their secrets.
+   *
+   * @param pageToken empty for the first page
+   * @param knownDigest an earlier {@link WebhookPage#digest}; while it is current, pages are empty
+   */
+  @Operation(roles = CONSUME, isClusterWide = true, effect = NONE)
+  record ListWebhooks(String pageToken, @Nullable Long knownDigest)
+      implements CatalogRequest<WebhookPage> {}
+
+  /**
+   * Some of the webhooks.
+   *
+   * @param nextPageToken empty in the last page
+   * @param digest changes whenever any webhook does
+   */
+  record WebhookPage(List<WebhookTarget> targets, String nextPageToken, long digest) {}
+
+  record WebhookTarget(
+      int tenantId,
+      String tenant,
+      int streamId,
+      String stream,
+      Subscription subscription,
+      Webhook webhook) {}
 
   /**
    * Finds the stream for a Kafka source's records, with the starts of the sources whose names begin

@@ -229,6 +229,16 @@ class CommandTargetTest {
             tenant ->
                 client -> client.getAdmin().createSubscription(tenant.streamId, "other", true)),
         new Scenario(
+            "set webhook",
+            1,
+            TenantFixture::replaceSubscriptions,
+            tenant ->
+                client ->
+                    client
+                        .getAdmin()
+                        .setWebhook(
+                            tenant.streamId, SUBSCRIPTION, "http://a.invalid", false, false)),
+        new Scenario(
             "commit", 0, TenantFixture::replaceSubscriptions, commitCursorOf(SUBSCRIPTION)),
         new Scenario(
             "commit a cursor of no subscription",

@@ -162,7 +162,7 @@ final class TenantFixture {
       }
       admin
           .describeSubscriptions(stream.id())
-          .forEach(status -> values.add(status.lag().pendingCount()));
+          .forEach(status -> values.add(status.lag().pendingCount() + " " + status.webhookUrl()));
       admin.forEachDeadLetter(name, stream.name(), letter -> values.add(letter.getId()));
       client
           .callPartitions(new OpenMarks(stream.id(), Sources.getNamedId(SOURCE), 1, null))

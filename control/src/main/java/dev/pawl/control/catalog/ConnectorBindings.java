@@ -14,9 +14,11 @@ import dev.pawl.protocol.values.ConnectorBinding.Namesake;
 import dev.pawl.protocol.values.ConnectorBinding.SinkName;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import dev.pawl.protocol.values.ConnectorBinding.UsedName;
+import dev.pawl.protocol.values.ConnectorBinding.WebhookBinding;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -28,29 +30,66 @@ public final class ConnectorBindings {
   /** Bounds the names at about 4 MB of memory. */
   public static final int MAX_NAME_COUNT = 16_384;
 
-  static final ConnectorBindings EMPTY = new ConnectorBindings(TreePMap.empty());
+  static final ConnectorBindings EMPTY =
+      new ConnectorBindings(TreePMap.empty(), TreePMap.empty(), 0);
 
   private static final String NAME_PREFIX = "connector/name/";
 
   private final TreePMap<String, ConnectorRow> rowsByKey;
+  private final TreePMap<String, WebhookBinding> webhooksByKey;
+  private final long webhookDigest;
 
-  private ConnectorBindings(TreePMap<String, ConnectorRow> rowsByKey) {
+  private ConnectorBindings(
+      TreePMap<String, ConnectorRow> rowsByKey,
+      TreePMap<String, WebhookBinding> webhooksByKey,
+      long webhookDigest) {
     this.rowsByKey = rowsByKey;
+    this.webhooksByKey = webhooksByKey;
+    this.webhookDigest = webhookDigest;
   }
 
-  static String getKey(ConnectorBinding binding) {
+  public static String getKey(ConnectorBinding binding) {
     return switch (binding) {
       case UsedName name -> getNamePrefix(name.tenantHash()) + name.streamHash();
       case Namesake namesake -> getStreamPrefix(namesake.streamId()) + "namesake";
       case SourceStart start -> getStartPrefix(start.streamId()) + start.source();
       case SinkName name ->
           getSinkPrefix(name.streamId()) + name.subscription() + "/" + name.sink();
+      case WebhookBinding webhook -> getWebhookPrefix(webhook.streamId()) + webhook.subscription();
     };
   }
 
   ConnectorBindings apply(ConnectorRow row, boolean isDeletion) {
+    String key = row.getKey();
+    TreePMap<String, WebhookBinding> webhooks =
+        !isDeletion && row.binding() instanceof WebhookBinding webhook
+            ? webhooksByKey.plus(key, webhook)
+            : webhooksByKey.minus(key);
     return new ConnectorBindings(
-        isDeletion ? rowsByKey.minus(row.getKey()) : rowsByKey.plus(row.getKey(), row));
+        isDeletion ? rowsByKey.minus(key) : rowsByKey.plus(key, row),
+        webhooks,
+        webhookDigest ^ hashWebhook(webhooksByKey.get(key)) ^ hashWebhook(webhooks.get(key)));
+  }
+
+  private static long hashWebhook(@Nullable WebhookBinding binding) {
+    return binding == null
+        ? 0
+        : hashName(
+            String.join(" ", getKey(binding), binding.webhook().url(), binding.webhook().secret()));
+  }
+
+  /** Returns a hash of all webhooks. */
+  public long getWebhookDigest() {
+    return webhookDigest;
+  }
+
+  /** Returns the webhooks whose keys follow {@code key}, in that order. */
+  public Collection<WebhookBinding> getWebhooksAfter(String key) {
+    return webhooksByKey.tailMap(key, /* inclusive= */ false).values();
+  }
+
+  public List<WebhookBinding> listWebhooks(int streamId) {
+    return listBindings(getWebhookPrefix(streamId), WebhookBinding.class);
   }
 
   public Collection<ConnectorRow> getRows() {
@@ -116,7 +155,7 @@ public final class ConnectorBindings {
     if (mutation.row() instanceof StreamRow(StreamDefinition stream)) {
       followStream(transaction, before, stream, mutation.isDeletion());
     } else if (mutation.row() instanceof SubscriptionRow && mutation.isDeletion()) {
-      deleteOrphanedSinks(
+      deleteOrphanedBindings(
           transaction,
           PartitionRequest.ALL_STREAMS,
           transaction.getCatalog().getClusterSubscriptions());
@@ -132,7 +171,7 @@ public final class ConnectorBindings {
         addName(transaction, stream.tenant(), stream.name(), /* isRemoved= */ true);
       }
     } else if (before.findStream(stream.id()) != null) {
-      deleteOrphanedSinks(transaction, stream.id(), stream.subscriptions());
+      deleteOrphanedBindings(transaction, stream.id(), stream.subscriptions());
     } else if (!stream.isRestored()) {
       UsedName name = bindings.findName(stream.tenant(), stream.name());
       if (name != null) {
@@ -142,13 +181,15 @@ public final class ConnectorBindings {
     }
   }
 
-  private static void deleteOrphanedSinks(
+  private static void deleteOrphanedBindings(
       Transaction transaction, int streamId, List<Subscription> subscriptions) {
-    for (SinkName sink : transaction.getCatalog().getConnectorBindings().listSinks(streamId)) {
-      if (subscriptions.stream().noneMatch(other -> other.name().equals(sink.subscription()))) {
-        transaction.delete(new ConnectorRow(sink));
-      }
-    }
+    ConnectorBindings bindings = transaction.getCatalog().getConnectorBindings();
+    List<String> names = subscriptions.stream().map(Subscription::name).toList();
+    Stream.<ConnectorBinding>concat(
+            bindings.listSinks(streamId).stream().filter(it -> !names.contains(it.subscription())),
+            bindings.listWebhooks(streamId).stream()
+                .filter(it -> !names.contains(it.subscription())))
+        .forEach(orphan -> transaction.delete(new ConnectorRow(orphan)));
   }
 
   private <T> List<T> listBindings(String prefix, Class<T> type) {
@@ -169,6 +210,10 @@ public final class ConnectorBindings {
 
   private static String getStartPrefix(int streamId) {
     return getStreamPrefix(streamId) + "start/";
+  }
+
+  private static String getWebhookPrefix(int streamId) {
+    return getStreamPrefix(streamId) + "webhook/";
   }
 
   private static String getSinkPrefix(int streamId) {

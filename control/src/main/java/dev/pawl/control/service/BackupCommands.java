@@ -36,6 +36,7 @@ import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.StreamBinding;
 import dev.pawl.protocol.values.ConnectorBinding.UsedName;
+import dev.pawl.protocol.values.ConnectorBinding.WebhookBinding;
 import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayList;
@@ -191,11 +192,27 @@ final class BackupCommands {
             throw new PawlException(
                 ErrorCode.INVALID_ARGUMENT, "stream " + streamId + " is not being restored");
           }
+          if (bound instanceof WebhookBinding webhook) {
+            requireRestorableWebhook(webhook);
+          }
           transaction.put(new ConnectorRow(bound));
         }
       }
     }
     return new Done();
+  }
+
+  private void requireRestorableWebhook(WebhookBinding binding) {
+    requireFeature(ClusterFeature.WEBHOOKS);
+    WebhookCommands.requireValid(binding.webhook());
+    if (binding.streamId() == PartitionRequest.ALL_STREAMS
+        || binding.subscription().equals(Subscription.DEFAULT_NAME)
+        || StaleTargetCheck.findSubscription(catalog, binding.streamId(), binding.subscription())
+            == null) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "stream %d has no subscription for a restored webhook".formatted(binding.streamId()));
+    }
   }
 
   private void restoreToken(SavedToken saved, List<Integer> savedTenantIds) {

@@ -55,6 +55,7 @@ import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenantPartitions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
+import dev.pawl.protocol.CatalogRequest.ListWebhooks;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.ReadLedger;
@@ -76,6 +77,7 @@ import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
+import dev.pawl.protocol.CatalogRequest.SetWebhook;
 import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -322,6 +324,8 @@ public final class CatalogService {
           new SubscriptionCommands(transaction, principal, streamId).delete(name);
       case ListSubscriptions(int streamId) ->
           new SubscriptionCommands(transaction, principal, streamId).list();
+      case SetWebhook set -> new WebhookCommands(transaction, principal).setWebhook(set);
+      case ListWebhooks list -> new WebhookCommands(transaction, principal).listWebhooks(list);
       case ResolveRoute resolve ->
           new ConnectorCommands(transaction, principal).resolveRoute(resolve);
       case SetSourceStart set -> new ConnectorCommands(transaction, principal).setSourceStart(set);

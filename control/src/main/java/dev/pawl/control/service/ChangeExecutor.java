@@ -211,6 +211,7 @@ final class ChangeExecutor {
       case CatalogRequest.StreamChange change ->
           catalog.findStream(change.tenant(), change.stream());
       case CatalogRequest.CreateSubscription create -> catalog.findStream(create.streamId());
+      case CatalogRequest.SetWebhook set -> findStream(catalog, set.subscription());
       default -> null;
     };
   }

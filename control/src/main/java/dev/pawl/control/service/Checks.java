@@ -6,6 +6,7 @@ import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.values.ClusterFeature;
 import java.util.regex.Pattern;
 
 /** Validation of requests, and lookups that show a token nothing outside its tenant. */
@@ -70,6 +71,16 @@ public final class Checks {
           "tenant %s does not exist; create it with 'pawl tenant create %s'".formatted(name, name));
     }
     return tenant;
+  }
+
+  /** Refuses {@code subject} until the cluster version has {@code feature}. */
+  static void requireFeature(Catalog catalog, ClusterFeature feature, String subject) {
+    if (!catalog.isEnabled(feature)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s needs cluster version %d; run 'pawl cluster upgrade'"
+              .formatted(subject, feature.getVersion()));
+    }
   }
 
   /** Refuses to add one to {@code count} objects, if there may be only {@code limit}. */

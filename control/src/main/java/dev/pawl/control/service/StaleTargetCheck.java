@@ -12,6 +12,7 @@ import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetWebhook;
 import dev.pawl.protocol.CatalogRequest.StreamChange;
 import dev.pawl.protocol.CatalogRequest.TenantChange;
 import dev.pawl.protocol.ErrorCode;
@@ -62,6 +63,13 @@ final class StaleTargetCheck {
               findSubscription(catalog, create.streamId(), Subscription.DEFAULT_NAME),
               changeId,
               ErrorCode.GENERATION_MISMATCH);
+      case SetWebhook(CreateSubscription create, _, _) -> {
+        requireOriginals(catalog, create, changeId, result);
+        requireOriginalSubscription(
+            findSubscription(catalog, create.streamId(), create.name()),
+            changeId,
+            ErrorCode.GENERATION_MISMATCH);
+      }
       default -> {}
     }
     if ((request instanceof RollBackModule

@@ -6,6 +6,7 @@ import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogRequest.Subscriptions;
+import dev.pawl.protocol.CatalogRequest.WebhookUrl;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
@@ -69,9 +70,18 @@ final class SubscriptionCommands {
   Subscriptions list() {
     if (streamId == PartitionRequest.ALL_STREAMS) {
       principal.require(Principal.Role.READ, Principal.ALL_TENANTS);
-      return new Subscriptions(transaction.getCatalog().getClusterSubscriptions());
+      return new Subscriptions(transaction.getCatalog().getClusterSubscriptions(), List.of());
     }
-    return new Subscriptions(getStream().definition().subscriptions());
+    boolean isAdministrator = principal.hasRole(Principal.Role.ADMIN);
+    return new Subscriptions(
+        getStream().definition().subscriptions(),
+        transaction.getCatalog().getConnectorBindings().listWebhooks(streamId).stream()
+            .map(
+                binding ->
+                    new WebhookUrl(
+                        binding.subscription(),
+                        isAdministrator ? binding.webhook().url() : binding.webhook().getOrigin()))
+            .toList());
   }
 
   private void addToCluster(SubscriptionRow row) {

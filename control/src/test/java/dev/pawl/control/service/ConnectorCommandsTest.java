@@ -12,13 +12,19 @@ import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.FindSink;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
+import dev.pawl.protocol.CatalogRequest.ListWebhooks;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
 import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.CatalogRequest.RouteTarget;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
+import dev.pawl.protocol.CatalogRequest.SetWebhook;
+import dev.pawl.protocol.CatalogRequest.WebhookPage;
+import dev.pawl.protocol.CatalogRequest.WebhookTarget;
+import dev.pawl.protocol.CatalogRequest.WebhookUrl;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
@@ -27,13 +33,19 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.values.ConnectorBinding.SinkName;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
+import dev.pawl.protocol.values.Webhook;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectorCommandsTest {
+  private static final String URL = "https://receiver.invalid:8443/path?key=1";
+
   private Catalog catalog = Catalog.EMPTY;
   private Principal principal = Principal.OPERATOR;
 
@@ -157,6 +169,96 @@ class ConnectorCommandsTest {
     commit(it -> new SubscriptionCommands(it, principal, streamId).delete("kafka"));
     createSubscription(streamId);
     assertThat(findSink(streamId)).isEqualTo(unregistered);
+  }
+
+  @Test
+  void webhookKeepsItsSecretUntilARotationAndGoesWithItsSubscription() {
+    int streamId = createStream("gps");
+    assertThatThrownBy(() -> setWebhook(streamId, "hook", URL, false))
+        .hasMessageContaining("cluster version 5");
+    setClusterVersion(5);
+    long emptyDigest = listWebhooks("", null).digest();
+    Webhook first = setWebhook(streamId, "hook", URL, false);
+    long digest = listWebhooks("", emptyDigest).digest();
+
+    assertThat(setWebhook(streamId, "hook", URL, false)).isEqualTo(first);
+    assertThat(listWebhooks("", digest)).isEqualTo(new WebhookPage(List.of(), "", digest));
+    assertThat(setWebhook(streamId, "hook", URL + "2", false))
+        .isEqualTo(new Webhook(URL + "2", first.secret()));
+    Webhook rotated = setWebhook(streamId, "hook", URL, true);
+    assertThat(rotated.secret()).isNotEqualTo(first.secret());
+    assertThat(listWebhooks("", digest).targets())
+        .map(WebhookTarget::webhook)
+        .containsExactly(rotated);
+
+    commit(it -> new SubscriptionCommands(it, principal, streamId).delete("hook"));
+    commit(it -> new SubscriptionCommands(it, principal, streamId).create("hook", false));
+    assertThat(listWebhooks("", null)).isEqualTo(new WebhookPage(List.of(), "", emptyDigest));
+  }
+
+  @Test
+  void onlyAnAdministratorSeesThePathOfAWebhook() {
+    setClusterVersion(5);
+    int streamId = createStream("gps");
+    setWebhook(streamId, "hook", URL, false);
+    for (Principal.Role role : List.of(Principal.Role.ADMIN, Principal.Role.CONSUME)) {
+      Principal reader = new Principal(Principal.ALL_TENANTS, role);
+      assertThat(commit(it -> new SubscriptionCommands(it, reader, streamId).list()).webhookUrls())
+          .map(WebhookUrl::url)
+          .containsExactly(role == Principal.Role.ADMIN ? URL : "https://receiver.invalid:8443");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "receiver.invalid",
+        "file:///a",
+        "http:///a",
+        "http://user:password@receiver.invalid",
+        "http://receiver.invalid:65536",
+        "http://receiver.invalid/a#b",
+        "http://receiver.invalid/a b",
+        "http://receiver.invalid/\r\nHeader:1"
+      })
+  void malformedUrlIsRefused(String url) {
+    setClusterVersion(5);
+    int streamId = createStream("gps");
+    assertThatThrownBy(() -> setWebhook(streamId, "hook", url, false))
+        .hasMessageContaining("a webhook's URL has the form");
+  }
+
+  @Test
+  void webhooksAreLimitedPerTenantAndListedInPages() {
+    setClusterVersion(5);
+    int streamId = 0;
+    for (int index = 0; index < WebhookCommands.MAX_WEBHOOKS_PER_TENANT; index++) {
+      streamId = createStream("gps" + index);
+      setWebhook(streamId, "hook", URL, false);
+    }
+    int lastStreamId = streamId;
+    assertThatThrownBy(() -> setWebhook(lastStreamId, "other", URL, false))
+        .hasMessageContaining("256 webhooks per tenant");
+
+    WebhookPage first = listWebhooks("", null);
+    WebhookPage second = listWebhooks(first.nextPageToken(), null);
+    assertThat(second.nextPageToken()).isEmpty();
+    assertThat(Stream.concat(first.targets().stream(), second.targets().stream()))
+        .doesNotHaveDuplicates()
+        .hasSize(WebhookCommands.MAX_WEBHOOKS_PER_TENANT);
+  }
+
+  private Webhook setWebhook(int streamId, String name, String url, boolean rotatesSecret) {
+    var request =
+        new SetWebhook(
+            new CreateSubscription(streamId, name, false), Webhook.generate(url), rotatesSecret);
+    return commit(it -> new WebhookCommands(it, principal).setWebhook(request));
+  }
+
+  private WebhookPage listWebhooks(String pageToken, Long knownDigest) {
+    var request = new ListWebhooks(pageToken, knownDigest);
+    return commit(it -> new WebhookCommands(it, principal).listWebhooks(request));
   }
 
   @Test

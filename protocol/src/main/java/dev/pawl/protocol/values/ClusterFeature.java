@@ -99,7 +99,10 @@ public enum ClusterFeature {
   BLOBS(5),
 
   /** A stream may have slices in only some partitions, and a cluster may gain partitions. */
-  SLICES(5);
+  SLICES(5),
+
+  /** A subscription may have a webhook. */
+  WEBHOOKS(5);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

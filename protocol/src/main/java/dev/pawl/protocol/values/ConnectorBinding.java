@@ -5,7 +5,7 @@ import dev.pawl.protocol.wire.Sha256;
 import java.nio.charset.StandardCharsets;
 
 /**
- * What the catalog stores for the Kafka connectors, because Kafka neither fences nor retains it.
+ * What the catalog stores for the connectors: webhooks, and what Kafka neither fences nor retains.
  * See {@link ClusterFeature#CONNECTOR_BINDINGS}.
  */
 public sealed interface ConnectorBinding {
@@ -107,6 +107,15 @@ public sealed interface ConnectorBinding {
     @Override
     public SinkName moveToStream(int newStreamId) {
       return new SinkName(newStreamId, subscription, sink, version);
+    }
+  }
+
+  /** The webhook of a subscription, with which it is deleted. */
+  record WebhookBinding(int streamId, String subscription, Webhook webhook)
+      implements StreamBinding {
+    @Override
+    public WebhookBinding moveToStream(int newStreamId) {
+      return new WebhookBinding(newStreamId, subscription, webhook);
     }
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.client.Cursor;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.values.Webhook;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.io.IOException;
@@ -39,6 +40,14 @@ final class SubscriptionEndpoints {
                 binder.bindClient(SubscriptionEndpoints::createSubscription),
                 "replace_default")
             .allowRepeat(),
+        Route.of(
+                "PUT",
+                STREAM + SUBSCRIPTION + "/webhook",
+                binder.bindClient(SubscriptionEndpoints::setWebhook),
+                "replace_default",
+                "rotate_secret",
+                "change_id")
+            .withInputs(BODY),
         Route.of(
             "DELETE",
             "/v1" + SUBSCRIPTION,
@@ -87,6 +96,18 @@ final class SubscriptionEndpoints {
         .getAdmin()
         .createSubscription(findScope(exchange, client), getName(exchange), replacesDefault);
     exchange.respond(Responses.createEmpty());
+  }
+
+  static void setWebhook(Exchange exchange, TokenClient client) throws IOException {
+    String url = JsonBodies.readStrings(exchange, "url").getFirst();
+    boolean replacesDefault = exchange.getBooleanParameter("replace_default", false);
+    boolean rotatesSecret = exchange.getBooleanParameter("rotate_secret", false);
+    String name = getName(exchange);
+    Webhook webhook =
+        client
+            .getAdmin(exchange)
+            .setWebhook(client.findStreamId(exchange), name, url, replacesDefault, rotatesSecret);
+    exchange.respond(Responses.createJson(Rows.describeWebhook(name, webhook)));
   }
 
   static void deleteSubscription(Exchange exchange, TokenClient client) throws IOException {

@@ -23,6 +23,7 @@ import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.values.SliceMap;
+import dev.pawl.protocol.values.Webhook;
 import java.util.AbstractList;
 import java.util.HexFormat;
 import java.util.List;
@@ -65,7 +66,15 @@ public final class Rows {
         .add("name", status.name())
         .add("pending_count", lag == null ? null : lag.pendingCount())
         .add("pending_bytes", lag == null ? null : lag.pendingBytes())
-        .add("oldest_pending_age_millis", lag == null ? null : lag.oldestPendingAgeMillis());
+        .add("oldest_pending_age_millis", lag == null ? null : lag.oldestPendingAgeMillis())
+        .add("webhook", status.webhookUrl());
+  }
+
+  public static Row describeWebhook(String subscription, Webhook webhook) {
+    return new Row()
+        .add("name", subscription)
+        .add("webhook", webhook.url())
+        .add("secret", webhook.secret());
   }
 
   public static Row describeSource(SourceStatus source) {

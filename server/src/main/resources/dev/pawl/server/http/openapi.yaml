@@ -135,6 +135,32 @@ paths:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/subscriptions/{subscription}/webhook:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: subscription, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: setWebhook
+      x-commands: [subscription create]
+      summary: Creates the subscription unless it exists, and sets the URL to which its outputs are posted.
+      parameters:
+        - { name: replace_default, in: query, schema: { type: boolean, default: false }, description: "Deletes the stream's subscription named default, so that it retains nothing." }
+        - { name: rotate_secret, in: query, schema: { type: boolean, default: false }, description: "Replaces the secret of an existing webhook." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: { type: string, maxLength: 1024 }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/subscriptions/{subscription}/cursor:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -1119,6 +1145,14 @@ components:
               pending_count: { type: [integer, "null"], format: int64 }
               pending_bytes: { type: [integer, "null"], format: int64 }
               oldest_pending_age_millis: { type: [integer, "null"], format: int64 }
+              webhook: { type: [string, "null"], description: "The URL of its webhook. Only an administrator gets the path and the query." }
+    Webhook:
+      type: object
+      required: [name, webhook, secret]
+      properties:
+        name: { type: string }
+        webhook: { type: string }
+        secret: { type: string, description: "The key of the signatures, in the format of Standard Webhooks." }
     Instance:
       type: object
       required: [key, generation, module_version, timers, state_base64]

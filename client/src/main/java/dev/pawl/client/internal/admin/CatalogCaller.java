@@ -8,8 +8,10 @@ import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetWebhook;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.values.Webhook;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,10 @@ public record CatalogCaller(ClusterClient client, @Nullable ChangeId sharedChang
       arguments = new AbortRollout(it.tenant(), it.stream(), it.module(), 0);
     } else if (request instanceof CreateToken it) {
       arguments = new CreateToken(it.tenant(), it.role(), "", it.lifetimeMillis());
+    } else if (request instanceof SetWebhook it) {
+      arguments =
+          new SetWebhook(
+              it.subscription(), new Webhook(it.webhook().url(), ""), it.rotatesSecret());
     }
     return IdempotentChange.hashRequest(new WireWriter(), arguments);
   }

@@ -1,0 +1,51 @@
+"""Tests the webhook on a local server: python3 -m unittest discover examples/mqtt."""
+
+import base64
+import contextlib
+import http.client
+import io
+import json
+import threading
+import time
+import unittest
+from http.server import ThreadingHTTPServer
+
+import webhook
+
+SECRET = "whsec_" + base64.b64encode(bytes(32)).decode()
+OTHER_SECRET = "whsec_" + base64.b64encode(b"1" * 32).decode()
+
+
+def start_server(test, handler):
+    server = test.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), handler))
+    threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+    test.addCleanup(server.shutdown)
+    return server, f"http://127.0.0.1:{server.server_port}"
+
+
+class WebhookTest(unittest.TestCase):
+    def setUp(self):
+        webhook.secrets_by_tenant["acme"] = SECRET
+        self.server, _ = start_server(self, webhook.AlertHandler)
+        self.output = self.enterContext(contextlib.redirect_stdout(io.StringIO()))
+
+    def post_alert(self, alert_id, secret, age_seconds=0):
+        body = json.dumps({"key": "bus", "payload_base64": "gA=="}).encode()
+        timestamp = int(time.time()) - age_seconds
+        headers = {
+            "webhook-id": alert_id,
+            "webhook-timestamp": timestamp,
+            "webhook-signature": webhook.compute_signature(secret, alert_id, timestamp, body),
+        }
+        with contextlib.closing(http.client.HTTPConnection(*self.server.server_address)) as client:
+            client.request("POST", "/acme", body, headers)
+            return client.getresponse().status
+
+    def test_prints_binary_alert_once(self):
+        self.assertEqual([self.post_alert("1-1", SECRET) for _ in range(2)], [204, 204])
+        self.assertEqual(self.output.getvalue(), "acme bus \\x80\n")
+
+    def test_refuses_forged_or_old_alert(self):
+        self.assertEqual(self.post_alert("1-2", OTHER_SECRET), 401)
+        self.assertEqual(self.post_alert("1-2", SECRET, age_seconds=600), 401)
+        self.assertEqual(self.output.getvalue(), "")
