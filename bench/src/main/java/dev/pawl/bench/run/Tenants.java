@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Tenants {
   public static final String STREAM = "telemetry";
 
-  /** Of all clients together. The catalog refuses further calls of one caller. */
-  private static final int CATALOG_CONCURRENCY = 128;
+  /** Of all clients together. More would only wait for the validation of their modules. */
+  private static final int CATALOG_CONCURRENCY = 64;
 
   /** With this many slices for a partition's share of the keys, the partitions fill evenly. */
   private static final int SLICES_PER_PARTITION_SHARE = 4;

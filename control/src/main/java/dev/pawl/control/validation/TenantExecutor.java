@@ -41,7 +41,10 @@ public final class TenantExecutor {
   private final Queue<TaskQueue> readyQueues = new PriorityQueue<>(QUEUE_ORDER);
   private final TreeSet<TaskQueue> idleQueues = new TreeSet<>(QUEUE_ORDER);
 
-  /** The used time of the last queue that was served, at which a new queue starts. */
+  /**
+   * The used time at which a new queue starts. It rises by an equal share of each task, since a
+   * series of new queues would otherwise keep it below that of every earlier queue.
+   */
   private long virtualNanos;
 
   private long lastSequence;
@@ -86,6 +89,7 @@ public final class TenantExecutor {
   private synchronized void finishTask(TaskQueue queue, long durationNanos) {
     queue.tasks.remove();
     queue.usedNanos += durationNanos;
+    virtualNanos += durationNanos / (queuesByTenantId.size() - idleQueues.size());
     if (!queue.tasks.isEmpty()) {
       scheduleQueue(queue);
     } else {

@@ -36,6 +36,18 @@ class TenantExecutorTest implements Clock {
   }
 
   @Test
+  void endlessNewTenantsStarveNoTenantThatHasUsedTime() {
+    submitTask(1, 10);
+    submitTask(1, 10);
+    for (int tenantId = 2; tenantId < 100; tenantId++) {
+      submitTask(tenantId, 10);
+      threadTasks.remove().run();
+    }
+
+    assertThat(servedTenantIds.subList(0, 6)).filteredOn(id -> id == 1).hasSize(2);
+  }
+
+  @Test
   void idleExecutorForgetsUsedTime() {
     submitTask(1, LONG_TASK_NANOS);
     runAllTasks();
