@@ -26,8 +26,7 @@ final class SegmentExtractor {
   /** A file ends with the entry that brings it to this size, which bounds the memory of reads. */
   private static final int FILE_BYTES = 1 << 20;
 
-  /** Holds several frames, and is no humongous object in any heap. */
-  private static final int READ_BYTES = 1920 << 10;
+  private static final int READ_BYTES = 1 << 20;
 
   private final ExtractFiles files;
   private final HistorySplitter splitter;

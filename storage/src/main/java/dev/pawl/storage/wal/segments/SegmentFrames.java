@@ -20,10 +20,14 @@ public final class SegmentFrames {
   private final int readBytes;
   private final ByteSource source;
   private byte[] bytes = Bytes.EMPTY;
+
+  /** The part of the segment that {@link #bytes} starts with. */
   private int bytesOffset;
+
+  private int bytesEndOffset;
   private int offset = FIRST_FRAME_OFFSET;
 
-  /** A frame that spans two reads of {@code readBytes} is read twice, in part. */
+  /** It reads each byte once, and at least {@code readBytes} at a time. */
   public SegmentFrames(
       Path path, SegmentFormat.Header header, int endOffset, int readBytes, ByteSource source) {
     this.readBytes = readBytes;
@@ -37,18 +41,15 @@ public final class SegmentFrames {
     return offset < endOffset;
   }
 
-  /** Returns the records of the next frame. */
+  /** Returns the records of the next frame, which are valid until the next call. */
   public WireReader readFrame() throws IOException {
     long stamp = header.getStamp(offset);
-    if (offset >= bytesOffset + bytes.length) {
-      fillBuffer(0);
-    }
+    loadBytes(SegmentFormat.BLOCK_BYTES);
     int frameBytes = SegmentFormat.getFrameBytes(bytes, offset - bytesOffset, stamp, header);
-    if (offset + frameBytes > bytesOffset + bytes.length) {
-      fillBuffer(frameBytes);
-    }
+    loadBytes(frameBytes);
     int index = offset - bytesOffset;
-    if (!SegmentFormat.isFrameValid(bytes, index, stamp, header)) {
+    if (offset + frameBytes > bytesEndOffset
+        || !SegmentFormat.isFrameValid(bytes, index, stamp, header)) {
       throw new DamagedDataException(SegmentScanner.describeFrame(path, offset) + " is damaged");
     }
     offset += SegmentFormat.roundUpToBlock(frameBytes);
@@ -60,11 +61,25 @@ public final class SegmentFrames {
     return bytesOffset + records.getPosition();
   }
 
-  /** Reads the next frame's first block too, so that the following read knows that frame's size. */
-  private void fillBuffer(int frameBytes) throws IOException {
-    int length =
-        Math.max(readBytes, SegmentFormat.roundUpToBlock(frameBytes) + SegmentFormat.BLOCK_BYTES);
-    bytes = source.readBytes(offset, Math.max(frameBytes, Math.min(length, endOffset - offset)));
+  /** Loads {@code length} bytes from {@link #offset}, or fewer if the file ends. */
+  private void loadBytes(int length) throws IOException {
+    if (offset + length <= bytesEndOffset) {
+      return;
+    }
+    int keptBytes = Math.max(0, bytesEndOffset - offset);
+    int readOffset = offset + keptBytes;
+    int missingBytes = SegmentFormat.roundUpToBlock(length) - keptBytes;
+    byte[] added =
+        source.readBytes(
+            readOffset, Math.max(missingBytes, Math.min(readBytes, endOffset - readOffset)));
+    byte[] target =
+        keptBytes + added.length <= bytes.length ? bytes : new byte[keptBytes + added.length];
+    if (keptBytes > 0) {
+      System.arraycopy(bytes, offset - bytesOffset, target, 0, keptBytes);
+    }
+    System.arraycopy(added, 0, target, keptBytes, added.length);
+    bytes = target;
     bytesOffset = offset;
+    bytesEndOffset = readOffset + added.length;
   }
 }
