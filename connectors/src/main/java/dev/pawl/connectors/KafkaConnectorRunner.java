@@ -2,18 +2,16 @@ package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.input.PropertiesFiles;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.local.ClusterOptions;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.Set;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.KafkaException;
@@ -74,21 +72,16 @@ abstract class KafkaConnectorRunner extends ConnectorRunner {
         .formatted(name, timeoutSeconds);
   }
 
-  private Map<String, Object> readKafkaProperties() throws IOException {
-    Properties properties = new Properties();
-    if (kafkaConfigFile != null) {
-      try (Reader reader = Files.newBufferedReader(kafkaConfigFile)) {
-        properties.load(reader);
-      }
-    }
-    Map<String, Object> config = new HashMap<>();
-    properties.forEach((key, value) -> config.put(key.toString(), value));
+  Map<String, Object> readKafkaProperties() throws IOException {
+    Map<String, String> properties =
+        kafkaConfigFile == null ? Map.of() : PropertiesFiles.read(kafkaConfigFile);
+    Map<String, Object> config = new HashMap<>(properties);
     config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     // Kafka 4 also wants the token endpoint in a list that only the JVM's owner can set.
-    String tokenUrl = properties.getProperty(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
+    String tokenUrl = properties.get(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
     if (tokenUrl != null) {
       System.getProperties()
-          .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
+          .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl);
     }
     return config;
   }
