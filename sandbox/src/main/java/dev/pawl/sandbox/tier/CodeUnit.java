@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The profile and the machine code of a tenant's binary, or of a script engine. Thread-safe.
  *
  * <p>A binary is profiled for its first callbacks, and only the words that ran are compiled. Each
- * fallback adds to the profile, and a few of them cause another compilation, with a wider scope
- * after several. An engine is compiled whole at once, and again when samples have profiled it.
+ * fallback adds to the profile, and a few of them cause another compilation: of whole functions,
+ * and after several of the whole module. An engine is compiled whole at once, and again when
+ * samples have profiled it.
  */
 final class CodeUnit {
   private static final System.Logger LOGGER = System.getLogger(CodeUnit.class.getName());
@@ -30,8 +31,11 @@ final class CodeUnit {
   /** So many cost about as much as a compilation. */
   static final int FALLBACKS_PER_COMPILATION = 16;
 
-  private static final int WORD_COMPILATION_COUNT = 4;
-  private static final int FUNCTION_COMPILATION_COUNT = 3;
+  /** Whole functions take twice as long to compile, but spare most further fallbacks. */
+  static final int FUNCTION_COMPILATION_COUNT = 6;
+
+  /** Applies to a binary whose functions exceed the compiler's limits. */
+  static final int MAX_WORD_COMPILATION_COUNT = 4;
 
   /** Fallbacks stop being profiled once this many in a row have run no new code, as traps do. */
   private static final int MAX_KNOWN_FALLBACK_COUNT = 256;
@@ -68,6 +72,7 @@ final class CodeUnit {
 
   private volatile int pausedCallbackCount;
   private int compilationCount;
+  private boolean hasOversizedFunctions;
   private int compiledWordCount;
   private int novelFallbackCount;
   private int knownFallbackCount;
@@ -186,11 +191,11 @@ final class CodeUnit {
   }
 
   private Selection.Scope selectScope() {
-    if (isEngine || compilationCount >= WORD_COMPILATION_COUNT + FUNCTION_COMPILATION_COUNT) {
-      return Selection.Scope.WHOLE_MODULE;
+    if (!isEngine && (compilationCount == 0 || hasOversizedFunctions)) {
+      return Selection.Scope.EXECUTED_WORDS;
     }
-    return compilationCount < WORD_COMPILATION_COUNT
-        ? Selection.Scope.EXECUTED_WORDS
+    return isEngine || compilationCount > FUNCTION_COMPILATION_COUNT
+        ? Selection.Scope.WHOLE_MODULE
         : Selection.Scope.EXECUTED_FUNCTIONS;
   }
 
@@ -211,7 +216,7 @@ final class CodeUnit {
       install(NativeCode.compile(module, selection, budget), selection, startGeneration);
     } catch (CompilerBudget.ExceededException _) {
       services.count(TierEvent.OVERSIZED_COMPILATIONS);
-      keepCode();
+      onOversized(selection.scope());
     } catch (VirtualMemory.UnavailableException _) {
       services.onMemoryRefused();
       pausedCallbackCount = RETRY_CALLBACK_COUNT;
@@ -241,7 +246,16 @@ final class CodeUnit {
     novelFallbackCount = 0;
     if (isEngine
         ? selection.profile().getCallbackCount() >= FINAL_SAMPLE_COUNT
-        : selection.scope() == Selection.Scope.WHOLE_MODULE) {
+        : selection.scope() == Selection.Scope.WHOLE_MODULE
+            || (hasOversizedFunctions && compilationCount >= MAX_WORD_COMPILATION_COUNT)) {
+      keepCode();
+    }
+  }
+
+  private synchronized void onOversized(Selection.Scope scope) {
+    if (scope == Selection.Scope.EXECUTED_FUNCTIONS) {
+      hasOversizedFunctions = true;
+    } else {
       keepCode();
     }
   }

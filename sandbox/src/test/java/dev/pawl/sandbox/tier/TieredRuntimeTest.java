@@ -146,16 +146,53 @@ class TieredRuntimeTest {
   }
 
   @Test
-  void newPathsFallBackUntilTheyAreCompiledABoundedNumberOfTimes() throws Exception {
+  void newPathsOfAFunctionCauseOneFurtherCompilation() throws Exception {
     GuestModule module = activate(TENANT_ID);
     runCallbacks(module, 0, 20);
-    for (int path = 1; path < 40; path++) {
+    runNewPaths(module, 39);
+    assertThat(runtime.getCount(TierEvent.COMPILATIONS)).isEqualTo(2);
+    assertThat(runtime.getCount(TierEvent.FALLBACKS)).isEqualTo(CodeUnit.FALLBACKS_PER_COMPILATION);
+  }
+
+  @Test
+  void newFunctionsFallBackUntilTheyAreCompiledABoundedNumberOfTimes() throws Exception {
+    String functions =
+        IntStream.range(1, 40)
+            .mapToObj(
+                it -> "(func $f%d (i32.store (i32.const 0) (i32.const %d)))".formatted(it, it))
+            .collect(Collectors.joining());
+    String fields =
+        FIELDS.replaceAll(
+            "\\(i32.store \\(i32.const 0\\) \\(i32.const (\\d+)\\)\\)", "(call \\$f$1)");
+    GuestModule module = activate(TENANT_ID, Guests.compile(1, fields + functions, ""));
+    runCallbacks(module, 0, 20);
+    runNewPaths(module, 39);
+    assertThat(runtime.getCount(TierEvent.COMPILATIONS))
+        .isEqualTo(CodeUnit.FUNCTION_COMPILATION_COUNT + 2);
+    assertThat(runtime.getCount(TierEvent.FALLBACKS))
+        .isEqualTo((CodeUnit.FUNCTION_COMPILATION_COUNT + 1) * CodeUnit.FALLBACKS_PER_COMPILATION);
+  }
+
+  @Test
+  void newPathsOfAnOversizedFunctionAreCompiledABoundedNumberOfTimes() throws Exception {
+    String unusedCode = "(i32.store (i32.const 0) (local.get $path))".repeat(70_000);
+    String fields = FIELDS.replace("(unreachable)", unusedCode);
+    GuestModule module = activate(TENANT_ID, Guests.compile(1, fields, ""));
+    runCallbacks(module, 0, 20);
+    runCallbacks(module, 1, 1); // One more fallback follows the failed compilation.
+    runNewPaths(module, CodeUnit.MAX_WORD_COMPILATION_COUNT - 1);
+    assertThat(runCallbacks(module, 39, 2 * CodeUnit.FALLBACKS_PER_COMPILATION)).isZero();
+    assertThat(runtime.getCount(TierEvent.OVERSIZED_COMPILATIONS)).isEqualTo(1);
+    assertThat(runtime.getCount(TierEvent.COMPILATIONS))
+        .isEqualTo(CodeUnit.MAX_WORD_COMPILATION_COUNT);
+  }
+
+  /** Asserts that each path from 1 to {@code lastPath} runs as machine code after its fallbacks. */
+  private void runNewPaths(GuestModule module, int lastPath) {
+    for (int path = 1; path <= lastPath; path++) {
       runCallbacks(module, path, CodeUnit.FALLBACKS_PER_COMPILATION);
       assertThat(runCallbacks(module, path, 5)).isEqualTo(5);
     }
-    assertThat(runtime.getCount(TierEvent.COMPILATIONS)).isEqualTo(5);
-    assertThat(runtime.getCount(TierEvent.FALLBACKS))
-        .isEqualTo(4 * CodeUnit.FALLBACKS_PER_COMPILATION);
   }
 
   @Test
