@@ -57,14 +57,19 @@ final class MemoryStubs {
     emitBulk(fill, /* isCopy= */ false);
   }
 
-  /** Zeroes all that the previous callback could write, and its shadow. Changes rax and rcx. */
-  void emitClearMappedBlocks() {
+  /**
+   * Zeroes all that the previous callback could write, and its shadow. Changes rax and rcx.
+   *
+   * @param emitBlockStep emits further code for each block, which may not change those registers
+   */
+  void emitClearMappedBlocks(Runnable emitBlockStep) {
     Label test = new Label();
     assembler.fillVector(0, false);
     assembler.load(true, RCX, HostContext.locate(HostContext.MAPPED_COUNT));
     assembler.jump(test);
     Label loop = assembler.bind(new Label());
     assembler.load(false, RAX, ofMemory(RBX, RCX, 2, HostContext.MAPPED_LIST));
+    emitBlockStep.run();
     emitFill(RBP, RAX, 0, BLOCK_BYTES, 0);
     emitFill(RBX, RAX, 0, BLOCK_BYTES, 0);
     assembler.storeImmediate(true, ofMemory(RBX, RAX, BLOCK_BYTES), 0);

@@ -59,6 +59,7 @@ final class Stubs {
   };
   private static final int TAG_VECTOR = 15;
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCH_STEP_BYTES = 4 * CACHE_LINE_BYTES;
 
   private static final Stubs INSTANCE = new Stubs();
 
@@ -113,9 +114,11 @@ final class Stubs {
   private void emitEnter(MemoryStubs memory) {
     assembler.bind(enter);
     emitSaveHost();
-    emitPrefetch(HostContext.PREFETCH_RANGES);
-    memory.emitClearMappedBlocks();
-    emitPrefetch(HostContext.PREFETCH_RANGES + 2 * Long.BYTES);
+    emitLoadRange(HostContext.PREFETCH_RANGES);
+    emitPrefetch();
+    emitLoadRange(HostContext.PREFETCH_RANGES + 2 * Long.BYTES);
+    memory.emitClearMappedBlocks(this::emitPrefetchStep);
+    emitPrefetch();
     emitLoadGuest();
     assembler.callIndirect(HostContext.locate(HostContext.ENTRY));
     assembler.store(true, locateSaved(RAX), RAX);
@@ -175,17 +178,31 @@ final class Stubs {
     assembler.load(true, RSP, locateSaved(RSP));
   }
 
-  /** Uses loads, because a processor drops most of a long burst of prefetch instructions. */
-  private void emitPrefetch(int rangeOffset) {
+  /** Loads the start of the range to prefetch into rsi, and its end into rdi. */
+  private void emitLoadRange(int rangeOffset) {
+    assembler.load(true, RSI, HostContext.locate(rangeOffset));
+    assembler.load(true, RDI, HostContext.locate(rangeOffset + Long.BYTES));
+  }
+
+  /** Prefetches the range's next lines, whose misses overlap with other work. Changes rdx. */
+  private void emitPrefetchStep() {
+    for (int offset = 0; offset < PREFETCH_STEP_BYTES; offset += CACHE_LINE_BYTES) {
+      assembler.prefetch(ofMemory(RSI, offset));
+    }
+    assembler.emit(Opcode.LEA, true, RDX, ofMemory(RSI, PREFETCH_STEP_BYTES));
+    assembler.emit(Alu.CMP, true, RDX, ofRegister(RDI));
+    assembler.moveIf(Condition.BELOW, true, RSI, ofRegister(RDX));
+  }
+
+  /** Loads the rest of the range. A processor drops most of a long burst of prefetches. */
+  private void emitPrefetch() {
     Label test = new Label();
-    assembler.load(true, RAX, HostContext.locate(rangeOffset));
-    assembler.load(true, RCX, HostContext.locate(rangeOffset + Long.BYTES));
     assembler.jump(test);
     Label loop = assembler.bind(new Label());
-    assembler.load(false, RDX, ofMemory(RAX, 0));
-    assembler.emitImmediate(Alu.ADD, true, ofRegister(RAX), CACHE_LINE_BYTES);
+    assembler.load(false, RDX, ofMemory(RSI, 0));
+    assembler.emitImmediate(Alu.ADD, true, ofRegister(RSI), CACHE_LINE_BYTES);
     assembler.bind(test);
-    assembler.emit(Alu.CMP, true, RAX, ofRegister(RCX));
+    assembler.emit(Alu.CMP, true, RSI, ofRegister(RDI));
     assembler.jumpIf(Condition.BELOW, loop);
   }
 

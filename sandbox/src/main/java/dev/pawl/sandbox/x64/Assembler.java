@@ -88,6 +88,11 @@ public final class Assembler {
     section.addDistance(target, null);
   }
 
+  /** Emits {@code prefetcht1}, which never faults. */
+  public void prefetch(Operand memory) {
+    encode(0x0F18, false, 2, memory);
+  }
+
   public void compareByte(Operand memory, int value) {
     encode(0x80, false, Alu.CMP.ordinal(), memory);
     section.addByte(value);
