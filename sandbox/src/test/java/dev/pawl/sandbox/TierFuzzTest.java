@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares each tier, under fuel limits and slices that end anywhere, with one slice of the
@@ -67,6 +68,41 @@ class TierFuzzTest {
     assertThat(Outcome.run(executor, module, 0, MAX_FUEL, MAX_FUEL).trapMessage()).isEmpty();
     assertThat(Outcome.run(executor, module, -0x10000, MAX_FUEL, MAX_FUEL).trapMessage())
         .contains("out of bounds");
+  }
+
+  /** Random modules seldom select a constant zero, or use a chain's intermediate result again. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(select (i64.const 0) (i64.const 5) (i32.lt_s (local.get 0) (i32.const 1)))",
+        "(select (i64.const 5) (i64.const 0) (i32.gt_u (local.get 0) (i32.const 1)))",
+        """
+        (i64.add
+          (i64.reinterpret_f64
+            (f64.sub (f64.const 3) (local.tee 2 (f64.div (local.get 1) (local.get 1)))))
+          (i64.reinterpret_f64 (local.get 2)))
+        """,
+        """
+        (i64.reinterpret_f64
+          (f64.mul (local.tee 2 (f64.div (f64.const 0) (local.get 1))) (local.get 2)))
+        """
+      })
+  void resultsThatPassDirectlyToTheNextInstructionAreTheSame(String expression) throws Exception {
+    String function =
+        """
+        (func (export "on_timer") (param i32) (local f64 f64)
+          (local.set 1 (f64.convert_i32_s (local.get 0)))
+          (i64.store (i32.const 0) %s)
+          (call $emit (i32.const 0) (i32.const 8)))
+        """
+            .formatted(expression);
+    GuestModule module = Guests.load(1, function, "");
+    GuestExecutor reference = Tier.INTERPRETER.createExecutor();
+    GuestExecutor executor = Tier.NATIVE.createExecutor();
+    for (int argument = -1; argument <= 2; argument++) {
+      assertThat(Outcome.run(executor, module, argument, MAX_FUEL, MAX_FUEL))
+          .isEqualTo(Outcome.run(reference, module, argument, MAX_FUEL, MAX_FUEL));
+    }
   }
 
   /** Returns how many of the module's cases trap. */

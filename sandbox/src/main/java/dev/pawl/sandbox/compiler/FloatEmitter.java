@@ -8,6 +8,7 @@ import static dev.pawl.sandbox.x64.Register.RCX;
 
 import dev.pawl.sandbox.code.Op;
 import dev.pawl.sandbox.graph.Node;
+import dev.pawl.sandbox.graph.Value;
 import dev.pawl.sandbox.x64.Alu;
 import dev.pawl.sandbox.x64.Assembler;
 import dev.pawl.sandbox.x64.Condition;
@@ -15,6 +16,7 @@ import dev.pawl.sandbox.x64.Label;
 import dev.pawl.sandbox.x64.Opcode;
 import dev.pawl.sandbox.x64.Operand;
 import dev.pawl.sandbox.x64.Shift;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Emits floating-point arithmetic and conversions. Values stay in general registers, and pass
@@ -32,12 +34,15 @@ final class FloatEmitter {
   private final FunctionCode code;
   private final Assembler assembler;
 
+  /** The next node's input that is in {@code xmm0}, where it may be any NaN instead of one. */
+  private @Nullable Value forwardedValue;
+
   FloatEmitter(FunctionCode code) {
     this.code = code;
     assembler = code.assembler;
   }
 
-  void emit(Node node) {
+  void emit(Node node, Node next) {
     switch (node.op) {
       case Op.F32_EQ -> emitComparison(node, false, EQUAL_PREDICATE);
       case Op.F32_LT -> emitComparison(node, false, LESS_PREDICATE);
@@ -49,10 +54,10 @@ final class FloatEmitter {
       case Op.F32_DIV -> emitArithmetic(node, Opcode.DIVSS, false);
       case Op.F32_SQRT -> emitArithmetic(node, Opcode.SQRTSS, false);
       case Op.F64_FROM_F32 -> emitArithmetic(node, Opcode.CVTSS2SD, false);
-      case Op.F64_ADD -> emitArithmetic(node, Opcode.ADDSD, true);
-      case Op.F64_SUB -> emitArithmetic(node, Opcode.SUBSD, true);
-      case Op.F64_MUL -> emitArithmetic(node, Opcode.MULSD, true);
-      case Op.F64_DIV -> emitArithmetic(node, Opcode.DIVSD, true);
+      case Op.F64_ADD -> emitDoubleArithmetic(node, Opcode.ADDSD, next);
+      case Op.F64_SUB -> emitDoubleArithmetic(node, Opcode.SUBSD, next);
+      case Op.F64_MUL -> emitDoubleArithmetic(node, Opcode.MULSD, next);
+      case Op.F64_DIV -> emitDoubleArithmetic(node, Opcode.DIVSD, next);
       case Op.F64_SQRT -> emitArithmetic(node, Opcode.SQRTSD, true);
       case Op.F32_FROM_F64 -> emitArithmetic(node, Opcode.CVTSD2SS, true);
       case Op.F64_MIN, Op.F64_MAX -> emitMinOrMax(node);
@@ -108,6 +113,31 @@ final class FloatEmitter {
     }
     assembler.emit(opcode, false, 0, ofRegister(node.inputs.length - 1));
     setCanonicalResult(node);
+  }
+
+  /** A chain of these stays in {@code xmm0}, since any NaN operand gives a NaN. */
+  private void emitDoubleArithmetic(Node node, Opcode opcode, Node next) {
+    if (node.inputs[1] == forwardedValue) {
+      assembler.emit(Opcode.MOVAPS, false, 1, ofRegister(0));
+    }
+    for (int index = 0; index < 2; index++) {
+      if (node.inputs[index] != forwardedValue) {
+        code.loadFloat(index, node.inputs[index], true);
+      }
+    }
+    assembler.emit(opcode, false, 0, ofRegister(1));
+    Value output = node.getOutput();
+    int nextUseCount = 0;
+    if (next.op == Op.F64_ADD
+        || next.op == Op.F64_SUB
+        || next.op == Op.F64_MUL
+        || next.op == Op.F64_DIV) {
+      nextUseCount = (next.inputs[0] == output ? 1 : 0) + (next.inputs[1] == output ? 1 : 0);
+    }
+    forwardedValue = nextUseCount > 0 ? output : null;
+    if (output.useCount > nextUseCount) {
+      setCanonicalResult(node);
+    }
   }
 
   /** Takes the result from {@code xmm0}. */

@@ -85,14 +85,15 @@ final class FunctionEmitter {
       calls.emitPrologue();
     }
     edges.startBlock(block);
-    for (Node node : block.nodes) {
+    for (int index = 0; index < block.nodes.size(); index++) {
+      Node node = block.nodes.get(index);
       switch (node.op) {
         case Op.JUMP -> edges.emitJump(block, block.successors[0], next);
         case Node.BRANCH -> emitBranch(block, node, next);
         case Op.JUMP_TABLE -> switches.emit(block, node.inputs[0]);
         case Op.RETURN -> calls.emitReturn(node, edges.getPendingWords());
         case Node.FALLBACK -> code.fallBack();
-        default -> nodes.emit(node, block);
+        default -> nodes.emit(node, block.nodes.get(index + 1), block);
       }
     }
   }

@@ -34,6 +34,9 @@ final class IntegerEmitter {
   private final FunctionCode code;
   private final Assembler assembler;
 
+  /** What holds for the flags if the next node, which is a selection, takes its first input. */
+  private @Nullable Condition selectCondition;
+
   IntegerEmitter(FunctionCode code) {
     this.code = code;
     assembler = code.assembler;
@@ -43,7 +46,7 @@ final class IntegerEmitter {
     return (op >= Op.I32_DIV_S && op <= Op.I32_REM_U) || (op >= Op.I64_DIV_S && op <= Op.I64_REM_U);
   }
 
-  void emit(Node node) {
+  void emit(Node node, Node next) {
     int op = node.op;
     Value output = node.getOutput();
     boolean isWide = code.graph.isResultWide(node);
@@ -81,9 +84,14 @@ final class IntegerEmitter {
         code.setResult(output, RAX, false);
       }
       default -> {
-        assembler.setAlIf(compare(op, node.inputs[0], node.inputs[1]));
-        assembler.emit(Opcode.MOVZX_8, false, target, ofRegister(RAX));
-        code.setResult(output, target, false);
+        Condition condition = compare(op, node.inputs[0], node.inputs[1]);
+        if (next.op == Op.SELECT && next.inputs[2] == output && output.useCount == 1) {
+          selectCondition = condition;
+        } else {
+          assembler.setAlIf(condition);
+          assembler.emit(Opcode.MOVZX_8, false, target, ofRegister(RAX));
+          code.setResult(output, target, false);
+        }
       }
     }
   }
@@ -223,6 +231,17 @@ final class IntegerEmitter {
     int target = code.selectTarget(node.getOutput());
     if (condition.isConstant()) {
       code.loadExact(target, (int) condition.constant != 0 ? ifTrue : ifFalse, isWide);
+    } else if (selectCondition != null) {
+      target = target == code.getRegister(ifTrue) ? RAX : target;
+      Operand alternative = ofRegister(RCX);
+      if (ifTrue.isConstant()) {
+        loadKeepingFlags(RCX, ifTrue, isWide);
+      } else {
+        alternative = code.toOperand(ifTrue, isWide, RCX);
+      }
+      loadKeepingFlags(target, ifFalse, isWide);
+      assembler.moveIf(selectCondition, isWide, target, alternative);
+      selectCondition = null;
     } else {
       if (target == code.getRegister(condition) || target == code.getRegister(ifFalse)) {
         target = RAX;
@@ -233,6 +252,14 @@ final class IntegerEmitter {
       assembler.moveIf(Condition.EQUAL, isWide, target, alternative);
     }
     code.setResult(node.getOutput(), target, isWide);
+  }
+
+  private void loadKeepingFlags(int register, Value value, boolean isWide) {
+    if (value.isConstant() && (isWide ? value.constant : (int) value.constant) == 0) {
+      assembler.storeImmediate(false, ofRegister(register), 0);
+    } else {
+      code.load(register, value, isWide);
+    }
   }
 
   /** {@code resultRegister} selects the quotient or the remainder. */

@@ -31,7 +31,8 @@ final class NodeEmitter {
     accesses = new AccessEmitter(code);
   }
 
-  void emit(Node node, Block block) {
+  /** {@code next} follows {@code node} in {@code block}, and may take its result without a move. */
+  void emit(Node node, Node next, Block block) {
     int op = node.op;
     int immediate = (int) node.immediate;
     switch (op) {
@@ -58,9 +59,9 @@ final class NodeEmitter {
         if (Op.getAccessBytes(op) > 0) {
           accesses.emit(node, block);
         } else if (op >= Op.F32_EQ && op <= Op.I64_FROM_F64_SATURATED) {
-          floats.emit(node);
+          floats.emit(node, next);
         } else {
-          integers.emit(node);
+          integers.emit(node, next);
         }
       }
     }

@@ -23,6 +23,7 @@ public enum Opcode {
   /** With 64 bits, {@code movq}. */
   MOVD(0x66, 0x0F6E),
   MOVD_STORE(0x66, 0x0F7E),
+  MOVAPS(0, 0x0F28),
   XORPS(0, 0x0F57),
   UCOMISS(0, 0x0F2E),
   UCOMISD(0x66, 0x0F2E),
