@@ -216,8 +216,8 @@ public final class OutputConsumer implements AutoCloseable {
             : client.getStreamRouting(options.streamId()).slices();
     if (readsAllStreams() && neededCount > partitionCount) {
       throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the cursor has partition %d, but the cluster has %d"
+          ErrorCode.CURSOR_EXPIRED,
+          "the cursor has partition %d, but the cluster has %d since an operator accepted data loss"
               .formatted(neededCount, partitionCount));
     }
     return slices.toPartitionSet();

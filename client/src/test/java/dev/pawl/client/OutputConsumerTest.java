@@ -65,6 +65,26 @@ class OutputConsumerTest extends FakeClusterTestBase {
   }
 
   @Test
+  void cursorWithAPartitionThatTheClusterHasLostIsExpired() {
+    int formerCount = client.getRouting().getPartitionCount() + 1;
+    Cursor cursor =
+        new Cursor(
+            Cursor.computeScope(client.getRouting().partitioner(), PartitionRequest.ALL_STREAMS),
+            Cursor.computeSubscriptionTag(1, "alerts"),
+            Shard.ALL,
+            formerCount,
+            Shard.ALL.listPartitions(formerCount),
+            new long[formerCount],
+            new long[formerCount]);
+    ConsumerOptions options =
+        ConsumerOptions.of(PartitionRequest.ALL_STREAMS)
+            .withSubscription("alerts")
+            .withCursor(cursor);
+
+    assertFails(() -> client.createConsumer(options), ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
   void resumesFromTheEncodedCursorOfAnyOutput() {
     sendMessages(1000);
     List<Output> received = new ArrayList<>();

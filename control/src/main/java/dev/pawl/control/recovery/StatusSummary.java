@@ -1,5 +1,7 @@
 package dev.pawl.control.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.NodeRow;
@@ -304,14 +306,19 @@ public final class StatusSummary {
   }
 
   private void findMissingMajorities(LossSummary losses, List<Assignment> leaderless) {
-    List<Assignment> minorities = leaderless.stream().filter(this::isMajorityDown).toList();
-    List<Integer> downIds =
-        minorities.stream()
-            .flatMap(assignment -> assignment.getHostIds().stream())
-            .filter(nodeId -> !statusesByNode.containsKey(nodeId))
-            .distinct()
-            .sorted()
-            .toList();
+    Map<Boolean, List<Assignment>> groupsByIsHostless =
+        leaderless.stream()
+            .filter(this::isMajorityDown)
+            .collect(Collectors.partitioningBy(this::isPartitionWithoutRunningHost));
+    List<Assignment> hostless = requireNonNull(groupsByIsHostless.get(true));
+    if (!hostless.isEmpty()) {
+      problems.add(
+          ("%d partitions have all their replicas on nodes %s, which are down. Restart those nodes"
+                  + " or, if they are lost permanently, start them with empty data directories.")
+              .formatted(hostless.size(), listDownHostIds(hostless)));
+    }
+    List<Assignment> minorities = requireNonNull(groupsByIsHostless.get(false));
+    List<Integer> downIds = listDownHostIds(minorities);
     if (!downIds.isEmpty()) {
       losses.addToCommand(downIds);
       problems.add(
@@ -319,6 +326,21 @@ public final class StatusSummary {
                   + " permanently, run '%s'.")
               .formatted(minorities.size(), losses.getCommand()));
     }
+  }
+
+  /** No override continues such a partition, since no running node has a replica to take it. */
+  private boolean isPartitionWithoutRunningHost(Assignment assignment) {
+    return assignment.groupId() != Routing.CATALOG_GROUP
+        && assignment.getHostIds().stream().noneMatch(statusesByNode::containsKey);
+  }
+
+  private List<Integer> listDownHostIds(List<Assignment> assignments) {
+    return assignments.stream()
+        .flatMap(assignment -> assignment.getHostIds().stream())
+        .filter(nodeId -> !statusesByNode.containsKey(nodeId))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** During a move, an election may need a majority of either set of nodes. */

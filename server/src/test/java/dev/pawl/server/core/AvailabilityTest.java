@@ -34,6 +34,18 @@ class AvailabilityTest {
       "(module (memory (export \"memory\") 1) (func (export \"on_message\")))";
 
   @Test
+  void statusNamesTheRemedyForAPartitionWhoseNodesAreAllDown() {
+    TestCluster cluster = TestCluster.createHealthy(7, 1);
+    List<Integer> hostIds = cluster.findProcess(1).node.getCatalog().getAssignment(1).getHostIds();
+    hostIds.forEach(cluster::kill);
+
+    ClusterStatus status =
+        cluster.waitUntil(it -> it.problems().toString().contains("all their replicas on nodes"));
+    assertThat(status.problems().toString())
+        .contains(hostIds.stream().sorted().toList().toString(), "empty data directories");
+  }
+
+  @Test
   void statusNamesTheCommandThatReplacesOneOfTwoVoters() {
     TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
     cluster.kill(3);
