@@ -13,7 +13,6 @@ import dev.pawl.client.InstanceImport;
 import dev.pawl.client.PawlClient;
 import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
@@ -24,7 +23,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +32,7 @@ import picocli.CommandLine.Parameters;
     name = "instance",
     description = "Inspects and changes instances: one per module and key.",
     subcommands = {
-      InstanceCommand.ListAll.class,
+      InstanceListCommand.class,
       InstanceCommand.Get.class,
       InstanceCommand.Put.class,
       InstanceCommand.Import.class,
@@ -98,42 +96,6 @@ final class InstanceCommand {
       printer.printOutcome(
           pastTense + " instance " + key + " of " + name + ".",
           new Row().add("key", key).add("change", change.name().toLowerCase(Locale.ROOT)));
-    }
-  }
-
-  @Command(name = "list", description = "Lists a module's instances with their state.")
-  static final class ListAll extends ClientCommand {
-    @Parameters(paramLabel = ModuleName.LABEL, description = "The module.")
-    private ModuleName name;
-
-    @Option(
-        names = "--outdated",
-        description =
-            "Lists only those that a failed upgrade or a rollback left on an earlier version.")
-    private boolean listsOnlyOutdated;
-
-    @Override
-    public void run(PawlClient client, Printer printer) {
-      ModuleDefinition module =
-          client.getAdmin().getModule(name.tenant(), name.stream(), name.module());
-      AtomicLong listedCount = new AtomicLong();
-      try (var _ =
-          Progress.startBesideRows(
-              getErr(), () -> "%,d instances listed".formatted(listedCount.get()))) {
-        client
-            .getAdmin()
-            .forEachInstance(
-                name.tenant(),
-                name.stream(),
-                name.module(),
-                instance -> {
-                  if (!listsOnlyOutdated
-                      || instance.moduleVersion() != module.getTargetVersion(instance.key())) {
-                    printer.printRow(Rows.describeInstance(instance));
-                  }
-                  listedCount.incrementAndGet();
-                });
-      }
     }
   }
 

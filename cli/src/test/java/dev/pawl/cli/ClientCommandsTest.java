@@ -128,6 +128,27 @@ class ClientCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void listFiltersProjectsAndCountsJsonStates() throws IOException {
+    sendPayloads("fast", "{\\\"speed\\\": 93, \\\"fuel\\\": 1}");
+    sendPayloads("slow", "{\\\"speed\\\": 40}");
+    sendPayloads("binary", "abc");
+    String[] list = {"instance", "list", module, "--where", "state.speed > 90", "--json"};
+
+    CommandResult matches = run(list);
+    assertThat(matches.parseColumn("key")).containsExactly("fast");
+    assertThat(matches.err()).contains("unreadable instances: 1", "binary: the state is not JSON");
+    assertThat(run(concatenate(list, "--fields", "speed")).parseRecord())
+        .hasToString("{\"key\":\"fast\",\"fields\":{\"speed\":93}}");
+    assertThat(run(concatenate(list, "--count")).parseRecord())
+        .hasToString("{\"count\":1,\"unreadable_count\":1}");
+    assertThat(run(concatenate(list, "--count", "--outdated")).parseColumn("count"))
+        .containsExactly("0");
+    run(concatenate(list, "--count", "--fields", "speed")).assertFailure("INVALID_ARGUMENT");
+    run("instance", "list", module, "--where", "speed > 90")
+        .assertFailure("INVALID_ARGUMENT", "the variables are key and state");
+  }
+
+  @Test
   void onlyASubscriptionConsumesOutputs() throws IOException {
     sendPayloads("truck", "a", "b");
     assertThat(run("outputs", stream, "--json").parseRows()).hasSize(2);

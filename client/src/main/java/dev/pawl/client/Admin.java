@@ -11,6 +11,7 @@ import dev.pawl.client.internal.admin.Listings.Page;
 import dev.pawl.client.internal.admin.LogReader;
 import dev.pawl.client.internal.admin.ModuleAdmin;
 import dev.pawl.client.internal.admin.NameResolver;
+import dev.pawl.client.internal.admin.QueryRun;
 import dev.pawl.client.internal.admin.SourceAdmin;
 import dev.pawl.client.internal.admin.SubscriptionAdmin;
 import dev.pawl.client.internal.admin.TokenAdmin;
@@ -79,6 +80,7 @@ import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.frames.Etag;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.InstanceQuery;
 import dev.pawl.protocol.values.Webhook;
 import dev.pawl.protocol.wire.Bytes;
 import java.time.Duration;
@@ -101,6 +103,10 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
   /** Some instances of a module. {@code nextPageToken} is null after the last page. */
   public record InstanceList(List<Instance> instances, @Nullable String nextPageToken) {}
+
+  /** Some matches, and the counts of this page. {@code nextPageToken} is null after the last. */
+  public record MatchList(
+      List<Instance> instances, InstanceQuery.Summary summary, @Nullable String nextPageToken) {}
 
   /** Some dead letters. {@code nextPageToken} is null after the last page. */
   public record DeadLetterList(List<DeadLetter> deadLetters, @Nullable String nextPageToken) {}
@@ -521,6 +527,40 @@ public final class Admin {
   public void forEachInstance(
       String tenant, String stream, String module, Consumer<Instance> action) {
     listings.forEachInstance(names.findStreamId(tenant, stream), module, action);
+  }
+
+  /**
+   * Passes each instance that matches {@code query} to {@code action}. The nodes evaluate it.
+   *
+   * @return the counts, which include the instances that were left out as unreadable
+   */
+  public InstanceQuery.Summary queryInstances(
+      String tenant, String stream, String module, InstanceQuery query, Consumer<Instance> action) {
+    return new QueryRun(listings, names.findStreamId(tenant, stream), module, query)
+        .runToEnd(action);
+  }
+
+  /** Counts the instances that match the expression {@code where}, or all if it is null. */
+  public InstanceQuery.Summary countInstances(
+      String tenant, String stream, String module, @Nullable String where) {
+    return new QueryRun(
+            listings,
+            names.findStreamId(tenant, stream),
+            module,
+            new InstanceQuery(where, List.of()))
+        .runToEnd(null);
+  }
+
+  /** Like {@link #listInstances}, for those that match {@code query}. */
+  public MatchList listMatches(
+      String tenant,
+      String stream,
+      String module,
+      InstanceQuery query,
+      @Nullable String pageToken) {
+    QueryRun run = new QueryRun(listings, names.findStreamId(tenant, stream), module, query);
+    Page<Instance> page = run.readPage(pageToken);
+    return new MatchList(page.items(), run.getSummary(), page.nextPageToken());
   }
 
   /**

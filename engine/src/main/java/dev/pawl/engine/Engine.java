@@ -7,6 +7,7 @@ import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.engine.runtime.ForwardTransport;
 import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.runtime.QueryEvaluator;
 import dev.pawl.engine.runtime.RefusalNotices;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
@@ -52,9 +53,10 @@ public final class Engine implements StateMachine.Factory {
       RandomGenerator random,
       GuestRuntime runtime,
       ModuleProvider modules,
-      ForwardTransport transport) {
+      ForwardTransport transport,
+      QueryEvaluator queryEvaluator) {
     this.config = config;
-    loop = LoopServices.create(clock, random, runtime, modules, transport, config);
+    loop = LoopServices.create(clock, random, runtime, modules, transport, queryEvaluator, config);
     schedule = new TurnSchedule(clock.getMonotonicNanos());
   }
 

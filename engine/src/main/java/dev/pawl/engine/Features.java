@@ -12,6 +12,7 @@ import dev.pawl.engine.history.HistoryFeature;
 import dev.pawl.engine.instances.InstancesFeature;
 import dev.pawl.engine.intake.IntakeFeature;
 import dev.pawl.engine.outputs.OutputsFeature;
+import dev.pawl.engine.query.QueryFeature;
 import dev.pawl.engine.quota.QuotaFeature;
 import dev.pawl.engine.reconciler.ReconcilerFeature;
 import dev.pawl.engine.timers.TimersFeature;
@@ -29,6 +30,7 @@ final class Features {
         new QuotaFeature(),
         new ExecutionFeature(),
         new InstancesFeature(),
+        new QueryFeature(),
         new OutputsFeature(scope),
         new HistoryFeature(),
         new ReconcilerFeature(),

@@ -7,6 +7,7 @@ import dev.pawl.engine.forwarding.ForwardSession;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.engine.runtime.ForwardTransport;
+import dev.pawl.engine.runtime.QueryEvaluator;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -62,6 +63,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   private final Set<RefusalScope> reportedScopes = new LinkedHashSet<>();
   Predicate<byte[]> isForwardFrameLost = _ -> false;
   private final Supplier<EngineConfig> configFactory;
+  QueryEvaluator queryEvaluator;
   Principal principal = Principal.OPERATOR;
   long epochMillis = 1_800_000_000_000L;
   Engine engine;
@@ -155,7 +157,13 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     ScriptedGuests guests = new ScriptedGuests();
     Engine created =
         new Engine(
-            configFactory.get(), this, new SplittableRandom(lastRequestId), guests, guests, this);
+            configFactory.get(),
+            this,
+            new SplittableRandom(lastRequestId),
+            guests,
+            guests,
+            this,
+            (tenantId, query) -> queryEvaluator.openSession(tenantId, query));
     created.setDefinitions(catalog);
     created.setRefusalReporter(reportedScopes::add);
     return created;

@@ -17,6 +17,7 @@ import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.QueryInstances;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
@@ -24,6 +25,7 @@ import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.values.InstanceQuery;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -255,6 +257,7 @@ class TenantIsolationTest {
             new ClaimIdempotencyKey(1, 2, 3),
             new GetInstance(1, "m", "k"),
             new ListInstances(1, "m", Bytes.EMPTY),
+            new QueryInstances(1, "m", InstanceQuery.where("true"), true, Bytes.EMPTY),
             new ChangeInstance(1, "m", "k", Change.DELETE, null),
             new ReplayInstance(1, "m", "k"),
             new ReadOutputs(1, null, 0, 0),

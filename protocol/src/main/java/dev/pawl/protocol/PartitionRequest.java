@@ -13,6 +13,7 @@ import dev.pawl.protocol.frames.Etag;
 import dev.pawl.protocol.node.Definitions;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.InstanceQuery;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.protocol.values.SequenceGap;
@@ -189,6 +190,17 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   /** {@code nextPageToken} is empty after the last page. */
   record InstancePage(List<Instance> instances, byte[] nextPageToken) {}
+
+  /**
+   * Like {@link ListInstances}, for those that match. With {@code isCountOnly}, it returns none.
+   */
+  @Operation(roles = READ, effect = NONE)
+  record QueryInstances(
+      int streamId, String module, InstanceQuery query, boolean isCountOnly, byte[] pageToken)
+      implements PartitionRequest<QueryPage> {}
+
+  /** {@code nextPageToken} is empty after the last page. Any page may have no instance. */
+  record QueryPage(List<Instance> instances, InstanceQuery.Summary summary, byte[] nextPageToken) {}
 
   /**
    * Resets, deletes or evicts an instance.

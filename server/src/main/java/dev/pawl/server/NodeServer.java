@@ -5,6 +5,7 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.QueryEvaluator;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
@@ -25,6 +26,7 @@ import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.config.Resources;
 import dev.pawl.server.core.Authentication;
+import dev.pawl.server.core.HeapUsage;
 import dev.pawl.server.core.LoopResources;
 import dev.pawl.server.core.Node;
 import dev.pawl.server.core.NodeEnvironment;
@@ -34,6 +36,7 @@ import dev.pawl.server.core.TickConfig;
 import dev.pawl.server.http.HttpServer;
 import dev.pawl.server.loop.EventLoop;
 import dev.pawl.server.loop.LoopGroup;
+import dev.pawl.server.query.QueryWorkers;
 import dev.pawl.server.sizing.HeapPlan;
 import dev.pawl.server.transport.FrameHandler;
 import dev.pawl.server.transport.RetainedEpochs;
@@ -76,6 +79,9 @@ public final class NodeServer implements AutoCloseable {
 
   private static final long MAX_QUEUED_BYTES = 512 * Resources.MIB;
 
+  /** A node with fewer instances saves the warm-up's second of CPU. See journal/queries.md. */
+  private static final long QUERY_WARM_UP_INSTANCE_BYTES = 2 * Resources.MIB;
+
   private final NodeConfig config;
   private final Clock clock;
   private final OpenFiles openFiles = OpenFiles.readLimit();
@@ -87,6 +93,7 @@ public final class NodeServer implements AutoCloseable {
   private final @Nullable CertificateValidity certificate;
   private final NodeStorage storage;
   private final @Nullable TieredRuntime nativeTier;
+  private final QueryWorkers queryWorkers;
   private final Node node;
   private final RetainedEpochs retainedEpochs;
   private final ScheduledExecutorService maintenanceExecutor =
@@ -102,6 +109,12 @@ public final class NodeServer implements AutoCloseable {
     heapPlan = HeapPlan.of(config.resources());
     pools = heapPlan.createPools(openFiles);
     nativeTier = NativeTier.createRuntime(config, clock);
+    queryWorkers =
+        new QueryWorkers(
+            Executors.newFixedThreadPool(
+                config.resources().getIoThreadCount(),
+                Thread.ofPlatform().name("pawl-query-", 0).daemon().factory()),
+            clock);
     certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
     // The catalog's long turns, such as a deployment's, must not delay a partition.
     loopGroups =
@@ -204,6 +217,9 @@ public final class NodeServer implements AutoCloseable {
 
   private void runMaintenance() {
     transport.retainEpoch(retainedEpochs);
+    if (node.getUsedBytes(HeapUsage.Part.INSTANCES) >= QUERY_WARM_UP_INSTANCE_BYTES) {
+      queryWorkers.startWarmUp();
+    }
     // Peer connections outlive the certificate, but no client can connect to this leader anymore.
     if (certificate != null) {
       node.setCertificateExpired(clock.getEpochMillis() > certificate.end().toEpochMilli());
@@ -304,6 +320,11 @@ public final class NodeServer implements AutoCloseable {
     @Override
     public GuestRuntime getGuestRuntime() {
       return guestRuntime;
+    }
+
+    @Override
+    public QueryEvaluator createQueryEvaluator(Executor loop) {
+      return queryWorkers.createEvaluator(loop);
     }
 
     @Override

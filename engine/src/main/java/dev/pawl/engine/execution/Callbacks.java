@@ -141,6 +141,15 @@ public final class Callbacks {
     return progress;
   }
 
+  /** Returns false for a prepared instance that a failed or paused conversion has left behind. */
+  public boolean hasTargetLayout(ActiveModule module, Slice key, byte[] instance) {
+    int version = module.getInstanceVersion(key, instance);
+    int targetVersion = module.getTargetVersion(key);
+    return version == targetVersion
+        || LostVersions.findLayout(state, module.getDefinition(), version)
+            == LostVersions.findLayout(state, module.getDefinition(), targetVersion);
+  }
+
   private UpgradePlan.Step getNextStep(ActiveModule module, int targetVersion, byte[] instance) {
     int version = Instances.getModuleVersion(instance);
     int layout = LostVersions.findLayout(state, module.getDefinition(), version);

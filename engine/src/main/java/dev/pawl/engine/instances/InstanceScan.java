@@ -35,7 +35,7 @@ public final class InstanceScan {
   private int keyIndex;
 
   /** An empty {@code token} starts a new scan. */
-  InstanceScan(Replica replica, PartitionState state, WaitingWork waiting, byte[] token) {
+  public InstanceScan(Replica replica, PartitionState state, WaitingWork waiting, byte[] token) {
     this.replica = replica;
     this.state = state;
     this.waiting = waiting;
@@ -93,15 +93,19 @@ public final class InstanceScan {
   }
 
   /** Returns the token that continues after the last visited key; it is empty at the end. */
-  byte[] createToken() {
-    if (isFinished()) {
-      return Bytes.EMPTY;
-    }
-    WireWriter token = new WireWriter().writeVarint(startPosition);
-    return (lastKey == null ? token : token.writeSized(lastKey)).toByteArray();
+  public byte[] createToken() {
+    return isFinished() ? Bytes.EMPTY : createTokenAfter(lastKey);
   }
 
-  private boolean isFinished() {
+  /**
+   * Returns the token that continues after a visited {@code key}, or at the start if it is null.
+   */
+  public byte[] createTokenAfter(byte @Nullable [] key) {
+    WireWriter token = new WireWriter().writeVarint(startPosition);
+    return (key == null ? token : token.writeSized(key)).toByteArray();
+  }
+
+  public boolean isFinished() {
     return isLastBatch && isAtEndOfBatch();
   }
 

@@ -29,13 +29,15 @@ public record LoopServices(
     NodeMemory memory,
     EngineMetrics metrics,
     RefusalNotices notices,
-    ForwardTransport transport) {
+    ForwardTransport transport,
+    QueryEvaluator queryEvaluator) {
   public static LoopServices create(
       Clock clock,
       RandomGenerator random,
       GuestRuntime runtime,
       ModuleProvider modules,
       ForwardTransport transport,
+      QueryEvaluator queryEvaluator,
       EngineConfig config) {
     long memoryBudgetBytes = config.memoryBudgetBytes();
     Scheduler scheduler =
@@ -58,7 +60,8 @@ public record LoopServices(
         config.memory(),
         metrics,
         new RefusalNotices(),
-        transport);
+        transport,
+        queryEvaluator);
   }
 
   public static long getMaxExecutionBytes(long memoryBudgetBytes) {

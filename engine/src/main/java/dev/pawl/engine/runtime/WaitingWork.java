@@ -18,6 +18,7 @@ public final class WaitingWork {
   public enum Kind {
     MESSAGES(5),
     REQUESTS(30),
+    QUERIES(30),
     REBUILDS(30),
     REPLAYS(30),
     /** A timer is never given up. */

@@ -92,7 +92,14 @@ public final class Node {
       LoopForwarding forwarding =
           new LoopForwarding(nodeId, resources.transport(), frame -> onForwardFrame(nodeId, frame));
       Engine engine =
-          new Engine(engineConfig, clock, resources.random(), runtime, modules, forwarding);
+          new Engine(
+              engineConfig,
+              clock,
+              resources.random(),
+              runtime,
+              modules,
+              forwarding,
+              environment.createQueryEvaluator(resources.executor()));
       hostingLoops.add(
           new PartitionLoop(
               loopIndex,

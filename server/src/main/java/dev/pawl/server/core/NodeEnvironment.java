@@ -3,6 +3,7 @@ package dev.pawl.server.core;
 import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.control.node.PeerDirectory;
 import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.QueryEvaluator;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.node.Pool;
@@ -26,6 +27,9 @@ public interface NodeEnvironment extends PeerDirectory {
 
   /** Returns the executor that validates and compiles modules off the loops. */
   Executor getBackgroundExecutor();
+
+  /** Returns the evaluator of queries whose callbacks run on {@code loop}. */
+  QueryEvaluator createQueryEvaluator(Executor loop);
 
   /**
    * Opens the node's blobs for loop 0. It is called once, before the loops start, and may block.

@@ -20,6 +20,8 @@ import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.values.InstanceQuery;
+import dev.pawl.server.rendering.QueryRows;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -46,7 +48,10 @@ final class InstanceEndpoints {
             "GET",
             MODULE + "/instances",
             binder.bindAdmin(InstanceEndpoints::listInstances, PAGE_BYTES),
-            "page_token"),
+            "page_token",
+            "where",
+            "fields",
+            "count"),
         Route.of(
                 "POST",
                 MODULE + "/instances",
@@ -114,6 +119,16 @@ final class InstanceEndpoints {
   }
 
   static FullHttpResponse listInstances(Exchange exchange, Admin admin) throws IOException {
+    String where = exchange.findQueryParameter("where");
+    String fields = exchange.findQueryParameter("fields");
+    if (exchange.getBooleanParameter("count", false)) {
+      return countInstances(exchange, admin, where);
+    } else if (where != null || fields != null) {
+      return listMatches(
+          exchange,
+          admin,
+          new InstanceQuery(where, fields == null ? List.of() : List.of(fields.split(",", -1))));
+    }
     ModulePath path = ModulePath.of(exchange);
     Admin.InstanceList page =
         admin.listInstances(
@@ -121,6 +136,40 @@ final class InstanceEndpoints {
     return Responses.createJson(
         new Row()
             .add("instances", page.instances().stream().map(Rows::describeInstance).toList())
+            .add("next_page_token", page.nextPageToken()));
+  }
+
+  private static FullHttpResponse countInstances(
+      Exchange exchange, Admin admin, @Nullable String where) throws IOException {
+    if (exchange.findQueryParameter("fields") != null
+        || exchange.findQueryParameter("page_token") != null) {
+      throw Problems.createInvalidArgument("count=true takes neither fields nor page_token");
+    }
+    ModulePath path = ModulePath.of(exchange);
+    return Responses.createJson(
+        QueryRows.describeSummary(
+                admin.countInstances(path.tenant(), path.stream(), path.module(), where))
+            .add("instances", List.of())
+            .add("next_page_token", null));
+  }
+
+  private static FullHttpResponse listMatches(Exchange exchange, Admin admin, InstanceQuery query)
+      throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    Admin.MatchList page =
+        admin.listMatches(
+            path.tenant(),
+            path.stream(),
+            path.module(),
+            query,
+            exchange.findQueryParameter("page_token"));
+    return Responses.createJson(
+        QueryRows.describeSummary(page.summary())
+            .add(
+                "instances",
+                page.instances().stream()
+                    .map(match -> QueryRows.describeMatch(query, match))
+                    .toList())
             .add("next_page_token", page.nextPageToken()));
   }
 

@@ -9,11 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The named values of one result, to be shown as text or JSON. A value is a string, number,
- * boolean, {@link Instant}, byte array, row, list of these, or null.
+ * boolean, {@link Instant}, {@link Json}, byte array, row, list of these, or null.
  */
 public final class Row {
   /** One value and its name. */
   public record Field(String name, @Nullable Object value) {}
+
+  /** A value that is valid JSON text already. */
+  public record Json(String text) {
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
 
   private final List<Field> fields = new ArrayList<>();
 
@@ -63,6 +71,7 @@ public final class Row {
         }
         generator.writeEndArray();
       }
+      case Json json -> generator.writeRawValue(json.text());
       case Instant time -> generator.writeNumber(time.toEpochMilli());
       case null, default -> generator.writeObject(value);
     }

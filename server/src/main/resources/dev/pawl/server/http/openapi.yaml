@@ -237,8 +237,11 @@ paths:
     get:
       operationId: listInstances
       x-commands: [instance list]
-      summary: Lists a page of instances.
+      summary: Lists a page of instances, or of those that match a condition, or counts them.
       parameters:
+        - { name: where, in: query, schema: { type: string, maxLength: 2048 }, description: "A CEL expression over key and the JSON state, such as state.speed > 90." }
+        - { name: fields, in: query, schema: { type: string }, description: "Paths in the JSON state, such as speed,position.lat. Each instance then has only key and fields." }
+        - { name: count, in: query, schema: { type: boolean, default: false }, description: "Counts the matches of all pages, and lists none." }
         - { name: page_token, in: query, schema: { type: string }, description: "The next_page_token of the previous page." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/InstancePage" } } } }
@@ -1169,11 +1172,20 @@ components:
       properties:
         id: { type: integer, format: int64 }
         deadline_millis: { type: integer, format: int64 }
+    InstanceFields:
+      type: object
+      required: [key, fields]
+      properties:
+        key: { type: string }
+        fields: { type: object, additionalProperties: true, description: "The requested paths that the state has, with their values." }
     InstancePage:
       type: object
       required: [instances, next_page_token]
       properties:
-        instances: { type: array, items: { $ref: "#/components/schemas/Instance" } }
+        instances: { type: array, items: { anyOf: [{ $ref: "#/components/schemas/Instance" }, { $ref: "#/components/schemas/InstanceFields" }] } }
+        count: { type: integer, format: int64, description: "The matches of this page. Only with where, fields or count." }
+        unreadable_count: { type: integer, format: int64, description: "The instances that this page leaves out because their state is not JSON or not converted, or the expression fails on it." }
+        unreadable_samples: { type: array, maxItems: 5, items: { type: object, required: [key, reason], properties: { key: { type: string }, reason: { type: string } } } }
         next_page_token: { type: [string, "null"] }
     Tenant:
       type: object

@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.engine.runtime.QueryEvaluator;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.node.Pool;
@@ -8,6 +9,7 @@ import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.server.query.QueryWorkers;
 import dev.pawl.storage.blob.BlobStore;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.ArrayDeque;
@@ -104,6 +106,11 @@ final class TestProcess implements NodeEnvironment {
   @Override
   public GuestRuntime getGuestRuntime() {
     return RUNTIME;
+  }
+
+  @Override
+  public QueryEvaluator createQueryEvaluator(Executor loop) {
+    return new QueryWorkers(getBackgroundExecutor(), getClock()).createEvaluator(loop);
   }
 
   @Override

@@ -98,10 +98,7 @@ public final class Listings {
           "the migration stopped, and may have converted some instances",
           page -> counts.accumulateAndGet(page.counts(), MigrationCounts::add));
     } catch (PawlException e) {
-      throw String.valueOf(e.getMessage()).contains("unknown kind of Request")
-          ? new PawlException(
-              e.getCode(), e.getMessage() + "; a migration needs release 0.3.0 on every node")
-          : e;
+      throw explainOldNode(e, "a migration");
     }
     return requireNonNull(counts.get());
   }
@@ -147,7 +144,7 @@ public final class Listings {
    *
    * @param partialEffect what other pages may have done when one fails, or null if they only read
    */
-  private <P extends Record> void forEachPage(
+  <P extends Record> void forEachPage(
       int streamId,
       Function<byte[], Request<P>> createRequest,
       Function<P, byte[]> getNextToken,
@@ -193,7 +190,7 @@ public final class Listings {
     List<DeadLetter> deadLetters = new ArrayList<>();
     long sizeBytes = 0;
     ReadAhead<DeadLetters> firstPages =
-        new ReadAhead<>(partitions, new ListDeadLetters(streamId, 0));
+        new ReadAhead<>(partitions, new ListDeadLetters(streamId, 0), 1);
     while (next.partition() > 0) {
       if (sizeBytes >= DEAD_LETTER_PAGE_BYTES) {
         return new Page<>(deadLetters, TextCodec.encode(DeadLetterPosition.class, next));
@@ -218,6 +215,21 @@ public final class Listings {
   }
 
   public Page<Instance> listInstances(int streamId, String module, @Nullable String pageToken) {
+    return joinInstancePages(
+        streamId,
+        pageToken,
+        /* firstReadCount= */ 1,
+        position -> new ListInstances(streamId, module, position),
+        page -> page);
+  }
+
+  /** Joins partitions' pages. It calls {@code toInstancePage} once for each reply that it uses. */
+  <P extends Record> Page<Instance> joinInstancePages(
+      int streamId,
+      @Nullable String pageToken,
+      int firstReadCount,
+      Function<byte[], Request<P>> createRequest,
+      Function<P, InstancePage> toInstancePage) {
     BitSet partitions = getPartitions(streamId);
     PageToken next =
         pageToken == null
@@ -225,19 +237,19 @@ public final class Listings {
             : TextCodec.decode(PageToken.class, pageToken, "page token");
     requirePartition(partitions, next.partition());
     List<Instance> instances = new ArrayList<>();
-    ReadAhead<InstancePage> firstPages =
-        new ReadAhead<>(partitions, new ListInstances(streamId, module, Bytes.EMPTY));
+    ReadAhead<P> firstPages =
+        new ReadAhead<>(partitions, createRequest.apply(Bytes.EMPTY), firstReadCount);
     long sizeBytes = 0;
     while (next.partition() > 0) {
       if (sizeBytes >= INSTANCE_PAGE_BYTES) {
         return new Page<>(instances, TextCodec.encode(PageToken.class, next));
       }
       InstancePage page =
-          Futures.await(
-              next.position().length == 0
-                  ? firstPages.take(next.partition())
-                  : client.call(
-                      next.partition(), new ListInstances(streamId, module, next.position())));
+          toInstancePage.apply(
+              Futures.await(
+                  next.position().length == 0
+                      ? firstPages.take(next.partition())
+                      : client.call(next.partition(), createRequest.apply(next.position()))));
       instances.addAll(page.instances());
       for (Instance instance : page.instances()) {
         sizeBytes += INSTANCE_OVERHEAD_BYTES + instance.key().length() + instance.state().length;
@@ -249,6 +261,17 @@ public final class Listings {
               position);
     }
     return new Page<>(instances, null);
+  }
+
+  /**
+   * Adds the remedy to the refusal of a node that does not know the request for {@code operation}.
+   */
+  static PawlException explainOldNode(PawlException error, String operation) {
+    return String.valueOf(error.getMessage()).contains("unknown kind of Request")
+        ? new PawlException(
+            error.getCode(),
+            error.getMessage() + "; " + operation + " needs release 0.3.0 on every node")
+        : error;
   }
 
   private BitSet getPartitions(int streamId) {
@@ -274,7 +297,8 @@ public final class Listings {
     private int lastPartition;
     private int depth;
 
-    ReadAhead(BitSet partitions, Request<P> request) {
+    ReadAhead(BitSet partitions, Request<P> request, int firstDepth) {
+      depth = firstDepth - 1;
       this.partitions = partitions;
       this.request = request;
     }

@@ -17,7 +17,7 @@ public final class NodeMemory {
    *     which leaders refuse all tenants
    * @param markBytes the part of {@code residentBytes} past which leaders refuse new source marks
    * @param outboxBytes the same for the queues of outboxes
-   * @param rebuildBytes for rebuilds and replays
+   * @param rebuildBytes for rebuilds, replays and queries
    * @param permitCount the permits of each {@link PermitQueue}
    */
   public record Capacities(

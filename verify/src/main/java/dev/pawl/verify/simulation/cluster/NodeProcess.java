@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation.cluster;
 
+import dev.pawl.engine.runtime.QueryEvaluator;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.ReplicaStatus;
@@ -11,6 +12,7 @@ import dev.pawl.server.core.NodeEnvironment;
 import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
 import dev.pawl.server.core.TickConfig;
+import dev.pawl.server.query.QueryWorkers;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.blob.BlobStore;
 import java.util.ArrayList;
@@ -205,6 +207,11 @@ public final class NodeProcess implements NodeEnvironment, Clock {
   @Override
   public GuestRuntime getGuestRuntime() {
     return new SlicingRuntime(GUEST_RUNTIME, monotonicOriginNanos);
+  }
+
+  @Override
+  public QueryEvaluator createQueryEvaluator(Executor loop) {
+    return new QueryWorkers(getBackgroundExecutor(), getClock()).createEvaluator(loop);
   }
 
   @Override
