@@ -150,8 +150,11 @@ public final class StatusSummary {
               .formatted(nodeId));
     }
     for (int peerId : status.skewedClockNodeIds()) {
-      problems.add(
-          "The clocks of nodes %d and %d differ. Synchronize them.".formatted(nodeId, peerId));
+      // The last frame of a node that is down may have waited in a socket.
+      if (statusesByNode.containsKey(peerId)) {
+        problems.add(
+            "The clocks of nodes %d and %d differ. Synchronize them.".formatted(nodeId, peerId));
+      }
     }
     if (status.ignoredJumpMillis() > 0) {
       problems.add(

@@ -61,6 +61,22 @@ class ClockJumpTest {
     assertThat(cluster.callNode(2, new AcceptTime()).nodeIds()).isEmpty();
   }
 
+  /** A node's last frames can be old, if they have waited in the socket of a paused receiver. */
+  @Test
+  void statusComparesOnlyTheClocksOfRunningNodes() {
+    int nodeId = cluster.waitUntil(_ -> true).getCatalogLeaderId() % NODE_IDS.size() + 1;
+    setClockError(-DAY_MILLIS, List.of(nodeId));
+    cluster.waitUntil(status -> status.problems().toString().contains("Synchronize"));
+
+    cluster.kill(nodeId);
+
+    assertThat(
+            cluster
+                .waitUntil(status -> status.problems().toString().contains("is down"))
+                .problems())
+        .noneMatch(problem -> problem.contains("Synchronize"));
+  }
+
   @Test
   void machinesThatRebootInTurnTakeTheTimeOfTheirPeers() {
     setClockError(DAY_MILLIS, NODE_IDS);
