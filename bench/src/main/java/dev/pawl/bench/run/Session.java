@@ -16,6 +16,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class Session implements AutoCloseable {
   private static final int MESSAGES_PER_SECOND_PER_SENDING_THREAD = 200_000;
   private static final int MAX_SENDING_THREAD_COUNT = 8;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A first message can wait for the loads of thousands of other tenants' modules. */
+  private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(5);
 
   /** What one timed run measured. */
   public record Measurements(TrafficMeasurements traffic, ResourceUsage usage) {
@@ -124,7 +128,9 @@ public final class Session implements AutoCloseable {
    * A bulk load waits at a tenant's rate quota. The timed traffic's refusals are counted instead.
    */
   private void preloadKeys(SendHistory history) throws InterruptedException {
-    Producer producer = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(true));
+    Producer producer =
+        client.createProducer(
+            ProducerOptions.DEFAULT.withQuotaRetries(true).withDeliveryTimeout(PRELOAD_TIMEOUT));
     try (var sender = new KeySender(workload, history, new BitSet(), tenants, producer)) {
       LoadGenerator.preload(sender, history);
     }
