@@ -1,5 +1,6 @@
 package dev.pawl.cli;
 
+import dev.pawl.cli.options.StartTimeConverter;
 import dev.pawl.cli.terminal.BulkErrors;
 import dev.pawl.cli.terminal.Printer;
 import dev.pawl.cli.terminal.Progress;
@@ -15,6 +16,7 @@ import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.server.rendering.Rows;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +39,14 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
       description =
           "Runs each input with the configuration that it had, or with the current one. Required if they differ.")
   private @Nullable String configName;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = StartTimeConverter.class,
+      description =
+          "Starts from the state at this instant, or this long ago (default: the last creation, reset or put).")
+  private @Nullable Instant since;
 
   private RebuildConfig config = RebuildConfig.UNSPECIFIED;
 
@@ -61,7 +71,7 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
       printer.printRecord(
           Rows.describeRebuilt(
               admin.rebuildInstance(
-                  name.tenant(), name.stream(), name.module(), key, isDryRun, config)));
+                  name.tenant(), name.stream(), name.module(), key, isDryRun, config, since)));
     }
   }
 
@@ -80,6 +90,7 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
           name.module(),
           isDryRun,
           config,
+          since,
           result -> {
             doneCount.incrementAndGet();
             reportResult(result, printer, progress);

@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ModuleNewCommand.class,
       ModuleRunCommand.class,
+      ModuleBacktestCommand.class,
       ModuleCommand.Deploy.class,
       RolloutCommands.Promote.class,
       RolloutCommands.Abort.class,

@@ -58,6 +58,9 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.BacktestCounts;
+import dev.pawl.protocol.PartitionRequest.BacktestFinding;
+import dev.pawl.protocol.PartitionRequest.CandidateCode;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
@@ -84,6 +87,7 @@ import dev.pawl.protocol.values.InstanceQuery;
 import dev.pawl.protocol.values.Webhook;
 import dev.pawl.protocol.wire.Bytes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -664,6 +668,30 @@ public final class Admin {
   }
 
   /**
+   * Runs {@code binary}, which need not be deployed, over a module's inputs from {@code since}
+   * until now, and passes each difference from the recorded outputs to {@code action}. Each key's
+   * findings are in order. It changes nothing.
+   *
+   * @param config null for the module's current one
+   */
+  public BacktestCounts backtestModule(
+      String tenant,
+      String stream,
+      String module,
+      byte[] binary,
+      byte @Nullable [] config,
+      Instant since,
+      Consumer<BacktestFinding> action) {
+    return history.backtestModule(
+        names.findModuleId(tenant, stream, module),
+        module,
+        new CandidateCode(
+            binary, config != null ? config : getModuleConfig(tenant, stream, module).config()),
+        since,
+        action);
+  }
+
+  /**
    * Runs an instance's inputs since its creation, reset or put through the current version, with no
    * outputs, and replaces its state and timers with the result. Messages may keep arriving.
    *
@@ -682,11 +710,34 @@ public final class Admin {
       String key,
       boolean isDryRun,
       RebuildConfig config) {
+    return rebuildInstance(tenant, stream, module, key, isDryRun, config, null);
+  }
+
+  /**
+   * Like the other {@code rebuildInstance}. Unless {@code since} is null, it starts from the state
+   * at that time, or from a later reset or put. It also restores an instance that a callback has
+   * deleted since.
+   */
+  public Rebuilt rebuildInstance(
+      String tenant,
+      String stream,
+      String module,
+      String key,
+      boolean isDryRun,
+      RebuildConfig config,
+      @Nullable Instant since) {
     ModuleId target = names.findModuleId(tenant, stream, module);
     return listings.rebuildInstance(
         names.getPartition(target.streamId(), key),
         new RebuildInstances(
-            target.streamId(), module, key, isDryRun, Bytes.EMPTY, target.moduleId(), config));
+            target.streamId(),
+            module,
+            key,
+            isDryRun,
+            Bytes.EMPTY,
+            target.moduleId(),
+            config,
+            HistoryAdmin.toSinceMillis(since)));
   }
 
   /**
@@ -710,12 +761,33 @@ public final class Admin {
       boolean isDryRun,
       RebuildConfig config,
       Consumer<RebuildResult> action) {
+    return rebuildInstances(tenant, stream, module, isDryRun, config, null, action);
+  }
+
+  /**
+   * Like the other {@code rebuildInstances}. Unless {@code since} is null, it rebuilds the
+   * instances that have had a callback since then, from their states at that time.
+   */
+  public RebuildSummary rebuildInstances(
+      String tenant,
+      String stream,
+      String module,
+      boolean isDryRun,
+      RebuildConfig config,
+      @Nullable Instant since,
+      Consumer<RebuildResult> action) {
     RebuildSummary[] summary = {RebuildSummary.EMPTY};
+    ModuleId target = names.findModuleId(tenant, stream, module);
     listings.rebuildInstances(
-        names.findModuleId(tenant, stream, module),
-        module,
-        isDryRun,
-        config,
+        new RebuildInstances(
+            target.streamId(),
+            module,
+            null,
+            isDryRun,
+            Bytes.EMPTY,
+            target.moduleId(),
+            config,
+            HistoryAdmin.toSinceMillis(since)),
         result -> {
           summary[0] = summary[0].add(result);
           action.accept(result);

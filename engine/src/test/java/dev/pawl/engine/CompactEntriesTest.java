@@ -111,7 +111,7 @@ class CompactEntriesTest {
       List<Object> result = new ArrayList<>();
       new TenantExtracts().measureCommand(1, entry, (id, size) -> result.add(List.of(id, size)));
       byte[] extract = new TenantExtracts().splitCommand(1, entry, _ -> true).get(1);
-      result.add(new HistoryParser(1, _ -> true).parseEntry(1, extract, true));
+      result.add(new HistoryParser(1, 1, _ -> true).parseEntry(1, extract, true));
       assertThat(result.getLast()).asInstanceOf(LIST).hasSize(10);
       results.add(result);
     }

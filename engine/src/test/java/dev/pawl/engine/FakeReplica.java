@@ -211,7 +211,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
 
   @Override
   public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
-    callback.accept(_ -> 0);
+    long startMillis =
+        historyStartIndex > 1
+            ? RecordCursor.readHeader(log.get((int) historyStartIndex - 1)).timeMillis() + 1
+            : 0;
+    callback.accept(_ -> startMillis);
   }
 
   @Override

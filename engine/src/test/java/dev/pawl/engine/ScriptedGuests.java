@@ -2,7 +2,9 @@ package dev.pawl.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.engine.directory.CandidateModules;
 import dev.pawl.engine.directory.ModuleProvider;
+import dev.pawl.protocol.PartitionRequest.CandidateCode;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.ExecutionLevel;
@@ -10,8 +12,12 @@ import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestHost;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.GuestRuntime;
+import dev.pawl.sandbox.api.StateVersions;
 import dev.pawl.sandbox.api.Trap;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Guests that interpret their input as commands separated by semicolons, such as {@code size 8;
@@ -20,7 +26,8 @@ import java.util.List;
  * that script, {@code $config} is the configuration, and the command {@code $trap} traps only in an
  * upgrade.
  */
-final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvider {
+final class ScriptedGuests
+    implements GuestRuntime, GuestExecutor, ModuleProvider, CandidateModules {
   /** The upgrade script of a module that does not export {@code on_timer}. */
   static final String WITHOUT_ON_TIMER = "log without-on_timer";
 
@@ -30,13 +37,23 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   /** Deletes its instance, and emits {@code expired}. */
   static final int ALERTING_EXPIRY_TIMER_ID = 9_999;
 
-  private record Module(String upgradeScript) implements GuestModule {
+  private record Module(String upgradeScript, StateVersions layouts) implements GuestModule {
+    Module(String upgradeScript) {
+      this(upgradeScript, null);
+    }
+
+    @Override
+    public StateVersions getStateVersions() {
+      return layouts;
+    }
+
     @Override
     public boolean hasCallback(Callback callback) {
       return callback != Callback.TIMER || !upgradeScript.equals(WITHOUT_ON_TIMER);
     }
   }
 
+  private final Map<Long, Module> candidatesById = new HashMap<>();
   private long requiredFuel;
   private long fuelUsed;
   private Trap lastTrap;
@@ -49,6 +66,29 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   @Override
   public GuestModule findModule(CodeId code) {
     return new Module(code.sha256().replace("$config", code.configSha256()));
+  }
+
+  @Override
+  public CandidateModules getCandidates() {
+    return this;
+  }
+
+  /** The configuration is empty, or has the current and the oldest state version as its bytes. */
+  @Override
+  public void addCode(int tenantId, long codeId, CandidateCode code) {
+    byte[] config = code.config();
+    StateVersions layouts = config.length == 0 ? null : new StateVersions(config[0], config[1]);
+    candidatesById.put(codeId, new Module(new String(code.binary(), UTF_8), layouts));
+  }
+
+  @Override
+  public boolean hasCode(int tenantId, long codeId) {
+    return candidatesById.containsKey(codeId);
+  }
+
+  @Override
+  public GuestModule findModule(int tenantId, long codeId) {
+    return candidatesById.get(codeId);
   }
 
   @Override
@@ -135,6 +175,16 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
       case "size" -> host.resizeState(Integer.parseInt(words[1]));
       case "write" -> host.writeState(Integer.parseInt(words[1]), text, 0, text.length);
       case "append" -> append(host, text);
+      case "prepend" -> {
+        byte[] state = readState(host);
+        host.resizeState(0);
+        append(host, text);
+        append(host, state);
+      }
+      case "hash" -> {
+        byte[] hash = Integer.toString(Arrays.hashCode(readState(host))).getBytes(UTF_8);
+        host.emit(hash, 0, hash.length);
+      }
       case "random" ->
           append(host, (host.nextRandom() + "@" + host.getNowMillis()).getBytes(UTF_8));
       case "emit" -> host.emit(text, 0, text.length);
@@ -159,6 +209,12 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
     int scriptStart = keyStart + words[2].length();
     host.send(
         memory, 0, keyStart, keyStart, words[2].length(), scriptStart, memory.length - scriptStart);
+  }
+
+  private static byte[] readState(GuestHost host) {
+    byte[] state = new byte[host.getStateSize()];
+    host.readState(state, 0, 0, state.length);
+    return state;
   }
 
   private static void append(GuestHost host, byte[] text) {

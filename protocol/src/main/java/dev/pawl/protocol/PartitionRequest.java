@@ -352,6 +352,9 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param key null for every instance of the partition
    * @param moduleId as in {@link ChangeInstance}
+   * @param sinceMillis the time from whose state the rebuild starts, or 0 for the last creation,
+   *     reset or put. With a time, a null {@code key} stands for those that have had a callback
+   *     since.
    */
   @Operation(roles = ADMIN, effect = IDEMPOTENT)
   record RebuildInstances(
@@ -361,18 +364,37 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       boolean isDryRun,
       byte[] pageToken,
       int moduleId,
-      RebuildConfig config)
+      RebuildConfig config,
+      long sinceMillis)
       implements PartitionRequest<RebuildPage> {
+    public RebuildInstances(
+        int streamId,
+        String module,
+        @Nullable String key,
+        boolean isDryRun,
+        byte[] pageToken,
+        int moduleId,
+        RebuildConfig config) {
+      this(streamId, module, key, isDryRun, pageToken, moduleId, config, 0);
+    }
+
     public RebuildInstances(int streamId, String module, @Nullable String key, boolean isDryRun) {
       this(streamId, module, key, isDryRun, Bytes.EMPTY, UNCHECKED, RebuildConfig.UNSPECIFIED);
     }
 
     public RebuildInstances withConfig(RebuildConfig newConfig) {
-      return new RebuildInstances(streamId, module, key, isDryRun, pageToken, moduleId, newConfig);
+      return new RebuildInstances(
+          streamId, module, key, isDryRun, pageToken, moduleId, newConfig, sinceMillis);
+    }
+
+    public RebuildInstances withSinceMillis(long newSinceMillis) {
+      return new RebuildInstances(
+          streamId, module, key, isDryRun, pageToken, moduleId, config, newSinceMillis);
     }
 
     public RebuildInstances withPageToken(byte[] newPageToken) {
-      return new RebuildInstances(streamId, module, key, isDryRun, newPageToken, moduleId, config);
+      return new RebuildInstances(
+          streamId, module, key, isDryRun, newPageToken, moduleId, config, sinceMillis);
     }
   }
 
@@ -404,10 +426,12 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * {@code nextPageToken} is empty after the last page.
    *
    * @param config the request's, which a node before release 0.3.0 neither reads nor returns
+   * @param sinceMillis likewise
    */
-  record RebuildPage(List<RebuildResult> results, byte[] nextPageToken, RebuildConfig config) {
+  record RebuildPage(
+      List<RebuildResult> results, byte[] nextPageToken, RebuildConfig config, long sinceMillis) {
     public RebuildPage(List<RebuildResult> results, byte[] nextPageToken) {
-      this(results, nextPageToken, RebuildConfig.UNSPECIFIED);
+      this(results, nextPageToken, RebuildConfig.UNSPECIFIED, 0);
     }
   }
 
@@ -435,6 +459,164 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
     /** Returns whether the instance was reset, deleted or replaced during the rebuild. */
     public boolean isAborted() {
       return failure.code() == ErrorCode.GENERATION_MISMATCH;
+    }
+  }
+
+  /**
+   * Runs code that is not deployed over a module's inputs, from each instance's state at {@code
+   * sinceMillis} until the first request, and compares its outputs with the recorded ones. Each
+   * request advances the backtest for a short time, so its page may be empty.
+   *
+   * @param codeId random. A node keeps the code under it for as long as requests name it.
+   * @param code null unless the last page {@link BacktestPage#needsCode}
+   * @param pageToken empty for the first page
+   */
+  @Operation(roles = ADMIN, effect = NONE)
+  record BacktestModule(
+      int streamId,
+      String module,
+      int moduleId,
+      long sinceMillis,
+      long codeId,
+      @Nullable CandidateCode code,
+      byte[] pageToken)
+      implements PartitionRequest<BacktestPage> {
+    /** Returns the refusal of a start time by a cluster with a node of an earlier release. */
+    public static PawlException createUnsupportedError() {
+      return new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a backtest, or a rebuild from a time, needs cluster version 4; finish the upgrade of every node");
+    }
+
+    /** Returns the request that follows {@code page}. */
+    public BacktestModule createNext(BacktestPage page, CandidateCode candidate) {
+      return new BacktestModule(
+          streamId,
+          module,
+          moduleId,
+          sinceMillis,
+          codeId,
+          page.needsCode() ? candidate : null,
+          page.nextPageToken());
+    }
+  }
+
+  /** What a backtest runs. */
+  record CandidateCode(byte[] binary, byte[] config) {
+    /** Throws if a deploy would refuse either as too large. */
+    public void checkSizes() {
+      if (binary.length > Limits.MAX_MODULE_BYTES || config.length > Limits.MAX_CONFIG_BYTES) {
+        throw new PawlException(
+            ErrorCode.TOO_LARGE,
+            "the module has %d bytes and its configuration %d, but the limits are %d and %d"
+                .formatted(
+                    binary.length,
+                    config.length,
+                    Limits.MAX_MODULE_BYTES,
+                    Limits.MAX_CONFIG_BYTES));
+      }
+    }
+  }
+
+  /**
+   * {@code nextPageToken} is empty after the last page.
+   *
+   * @param findings by key, and then in the order of their callbacks
+   * @param counts what this page adds to the backtest's
+   */
+  record BacktestPage(
+      List<BacktestFinding> findings,
+      BacktestCounts counts,
+      boolean needsCode,
+      byte[] nextPageToken) {}
+
+  /** What a backtest reports about one instance. */
+  sealed interface BacktestFinding {
+    int OVERHEAD_BYTES = 128;
+
+    String key();
+
+    /** Estimates its memory, and its size in a reply. */
+    int getSizeBytes();
+  }
+
+  /**
+   * An output or forwarded message that only the tested code, or only the recorded callback, has.
+   *
+   * @param callback {@code message}, {@code timer} or {@code upgrade}
+   * @param destination null for an output
+   */
+  record OutputDifference(
+      String key,
+      long timeMillis,
+      String callback,
+      boolean isAdded,
+      byte[] payload,
+      @Nullable Destination destination)
+      implements BacktestFinding {
+    @Override
+    public int getSizeBytes() {
+      return BacktestFinding.OVERHEAD_BYTES
+          + payload.length
+          + 3 * (key.length() + (destination == null ? 0 : destination.key().length()));
+    }
+  }
+
+  /** Where a forwarded message goes. {@code stream} is empty if that has been removed. */
+  record Destination(String stream, String key) {}
+
+  /** A callback in which the tested code traps, although no recorded callback did there. */
+  record NewTrap(String key, long timeMillis, String callback, byte[] input, String reason)
+      implements BacktestFinding {
+    @Override
+    public int getSizeBytes() {
+      return BacktestFinding.OVERHEAD_BYTES + input.length + 3 * (key.length() + reason.length());
+    }
+  }
+
+  /** An instance that was not tested to the end. The findings before this one are valid. */
+  record SkippedInstance(String key, Failure failure) implements BacktestFinding {
+    @Override
+    public int getSizeBytes() {
+      return BacktestFinding.OVERHEAD_BYTES + 3 * (key.length() + failure.message().length());
+    }
+  }
+
+  /**
+   * The totals of a backtest, or of a part of one. Outputs include forwarded messages, and a
+   * changed one counts as added and as removed.
+   *
+   * @param instanceCount those that were tested to the end, which excludes the skipped ones
+   * @param inputCount the recorded callbacks
+   * @param trapCount the callbacks in which the tested code traps, as it may where a recorded one
+   *     did
+   * @param maxFuel that of the costliest callback
+   */
+  record BacktestCounts(
+      long instanceCount,
+      long skippedInstanceCount,
+      long inputCount,
+      long unchangedOutputCount,
+      long addedOutputCount,
+      long removedOutputCount,
+      long trapCount,
+      long recordedTrapCount,
+      long totalFuel,
+      long maxFuel) {
+    public static final BacktestCounts ZERO = new BacktestCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+    public BacktestCounts add(BacktestCounts other) {
+      return new BacktestCounts(
+          instanceCount + other.instanceCount,
+          skippedInstanceCount + other.skippedInstanceCount,
+          inputCount + other.inputCount,
+          unchangedOutputCount + other.unchangedOutputCount,
+          addedOutputCount + other.addedOutputCount,
+          removedOutputCount + other.removedOutputCount,
+          trapCount + other.trapCount,
+          recordedTrapCount + other.recordedTrapCount,
+          totalFuel + other.totalFuel,
+          Math.max(maxFuel, other.maxFuel));
     }
   }
 

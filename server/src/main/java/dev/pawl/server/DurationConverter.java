@@ -1,7 +1,7 @@
 package dev.pawl.server;
 
+import dev.pawl.server.config.TimeParser;
 import java.time.Duration;
-import java.time.format.DateTimeParseException;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -10,9 +10,9 @@ public final class DurationConverter implements ITypeConverter<Duration> {
   @Override
   public Duration convert(String text) {
     try {
-      return Duration.parse(text.matches("[0-9]+d") ? "P" + text : "PT" + text);
-    } catch (DateTimeParseException _) {
-      throw new TypeConversionException("'" + text + "' is not a duration such as 60s, 10m or 1h");
+      return TimeParser.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
     }
   }
 }

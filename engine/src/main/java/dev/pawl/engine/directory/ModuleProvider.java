@@ -20,6 +20,10 @@ public interface ModuleProvider {
     return findModule(code.withConfigOf(configSource));
   }
 
+  default CandidateModules getCandidates() {
+    throw new UnsupportedOperationException("this provider loads no code for backtests");
+  }
+
   /** Returns whether the code of a hosted stream is being fetched or compiled. */
   default boolean isLoading() {
     return false;

@@ -161,6 +161,10 @@ public final class StreamDirectory {
     return definitions == null ? null : definitions.findStream(streamId);
   }
 
+  public CandidateModules getCandidates() {
+    return provider.getCandidates();
+  }
+
   public ForwardGraph getForwardGraph() {
     return forwardGraph;
   }

@@ -305,7 +305,6 @@ public final class Callbacks {
       Slice key,
       byte[] instance,
       int version) {
-    long generation = Instances.getGeneration(instance);
-    log.appendInstanceChange(type, stream, module.getId(), key, generation, version);
+    log.appendInstanceChange(type, stream, module.getId(), key, instance, version);
   }
 }

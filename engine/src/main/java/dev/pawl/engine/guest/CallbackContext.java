@@ -260,7 +260,7 @@ public final class CallbackContext implements RestartableHost {
 
   @Override
   public boolean isReplay() {
-    return invocation.isRecorded();
+    return invocation.isReplay();
   }
 
   @Override

@@ -110,6 +110,11 @@ public final class DetachedInstance {
     return state;
   }
 
+  /** Returns whether it has neither state nor timers. */
+  public boolean isEmpty() {
+    return state.length + timers.length == 0;
+  }
+
   /** Returns the timers in the form that {@link Timers} describes. */
   public byte[] getEncodedTimers() {
     return timers;

@@ -38,6 +38,12 @@ public final class RecordedRouter implements Router {
 
   @Override
   public Route resolveRoute(String streamName, Slice key) {
+    repeatTrap(streamName);
+    return routes.isEmpty() ? UNRECORDED : routes.remove();
+  }
+
+  /** Throws the trap with which a send to {@code streamName} was refused, if one was. */
+  public void repeatTrap(String streamName) {
     for (String reason :
         List.of(
             SendTraps.HOP_LIMIT,
@@ -47,6 +53,5 @@ public final class RecordedRouter implements Router {
         throw new Trap(reason);
       }
     }
-    return routes.isEmpty() ? UNRECORDED : routes.remove();
   }
 }

@@ -1,19 +1,17 @@
 package dev.pawl.engine.history;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.engine.feature.Feature;
 import dev.pawl.engine.feature.LeaderHooks;
 import dev.pawl.engine.feature.LeaderScope;
 import dev.pawl.engine.feature.RequestRouter;
 import dev.pawl.engine.instances.InstanceRequests;
-import dev.pawl.engine.instances.InstanceScan;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.protocol.PartitionRequest.BacktestModule;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 
-/** Replays and rebuilds of instances from the log's history. */
+/** Replays, rebuilds and backtests of instances from the log's history. */
 public final class HistoryFeature implements Feature {
   @Override
   public void startTerm(LeaderScope term) {
@@ -36,6 +34,18 @@ public final class HistoryFeature implements Feature {
                     loop.executions(),
                     request,
                     tenantId));
+    HistoryServices services =
+        new HistoryServices(
+            term.partitionId(),
+            term.replica(),
+            term.state(),
+            term.log(),
+            term.waiting(),
+            loop.scheduler(),
+            loop.executions());
+    BacktestRequests backtests =
+        new BacktestRequests(
+            services, term.requestQueue(), loop.directory(), loop.random(), loop.memory());
     RebuildRequests rebuilds =
         new RebuildRequests(
             term.state(),
@@ -45,51 +55,32 @@ public final class HistoryFeature implements Feature {
             loop.random(),
             loop.memory(),
             instances,
-            (request, token) -> createRebuild(term, request, token));
+            (stream, request, token) ->
+                new Rebuild(
+                    services,
+                    term.readiness(),
+                    term.services().get(StorageQuotas.class),
+                    instances,
+                    new HistoryScope(
+                        term.partitionId(), stream, token.moduleId(), request.sinceMillis()),
+                    request,
+                    token));
     term.log().setProposalListener(rebuilds::onProposed);
     LeaderHooks hooks = term.hooks();
     hooks.turnEnd.add(rebuilds::dropIdleRebuilds);
     hooks.turnEnd.add(replays::dropIdleReplays);
+    hooks.turnEnd.add(backtests::dropIdleBacktests);
     hooks.keyErased.add(replays::eraseKey);
+    hooks.keyErased.add(backtests::eraseKey);
+    hooks.deadlines.add(backtests::getNextDeadlineNanos);
+    hooks.closing.add(backtests::close);
     hooks.closing.add(rebuilds::close);
     hooks.closing.add(replays::close);
     RequestRouter requests = term.requests();
     requests.addForStream(ReplayInstance.class, ReplayInstance::streamId, replays::replayInstance);
     requests.addForStream(
         RebuildInstances.class, RebuildInstances::streamId, rebuilds::rebuildInstances);
-  }
-
-  private static Rebuild createRebuild(
-      LeaderScope term, RebuildInstances request, RebuildToken token) {
-    LoopServices loop = term.loop();
-    return new Rebuild(
-        term.state(),
-        term.log(),
-        term.readiness(),
-        loop.scheduler(),
-        term.services().get(StorageQuotas.class),
-        term.services().get(InstanceRequests.class),
-        () ->
-            new RebuildBatch(
-                term.partitionId(),
-                term.replica(),
-                term.log(),
-                term.waiting(),
-                loop.scheduler(),
-                loop.executions(),
-                request.config()),
-        nextToken -> resumeScan(term, nextToken),
-        request,
-        token);
-  }
-
-  private static InstanceScan resumeScan(LeaderScope term, RebuildToken token) {
-    String lastKey = token.lastKey();
-    return new InstanceScan(
-        term.replica(),
-        term.state(),
-        term.waiting(),
-        token.startPosition(),
-        lastKey == null ? null : lastKey.getBytes(UTF_8));
+    requests.addForStream(
+        BacktestModule.class, BacktestModule::streamId, backtests::backtestModule);
   }
 }

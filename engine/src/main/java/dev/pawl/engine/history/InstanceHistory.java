@@ -48,10 +48,10 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   private @Nullable String damage;
 
   /** The history ends with the entry that brings it to {@code maxBytes}. */
-  InstanceHistory(int tenantId, int moduleId, String key, int maxBytes) {
+  InstanceHistory(int tenantId, int streamId, int moduleId, String key, int maxBytes) {
     this.tenantId = tenantId;
     this.maxBytes = maxBytes;
-    parser = new HistoryParser(moduleId, key::equals);
+    parser = new HistoryParser(streamId, moduleId, key::equals);
   }
 
   @Override

@@ -24,12 +24,11 @@ import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.frames.Etag;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,45 +49,58 @@ final class Rebuild {
   private final Scheduler scheduler;
   private final StorageQuotas quotas;
   private final InstanceRequests instanceRequests;
-  private final Supplier<RebuildBatch> batchFactory;
-  private final Function<RebuildToken, InstanceScan> scanFactory;
+  private final HistoryServices services;
+  private final HistoryScope scope;
   private final RebuildInstances request;
   private final List<RebuildResult> results = new ArrayList<>();
   private RebuildToken token;
   private RebuildBatch batch;
   private InstanceScan scan;
+  private @Nullable RewindLoader loader;
   private boolean hasListedAllKeys;
   private int pageBytes;
 
   /** It continues after the last key of {@code token}. */
   Rebuild(
-      PartitionState state,
-      LeaderLog log,
+      HistoryServices services,
       LeaderReadiness readiness,
-      Scheduler scheduler,
       StorageQuotas quotas,
       InstanceRequests instanceRequests,
-      Supplier<RebuildBatch> batchFactory,
-      Function<RebuildToken, InstanceScan> scanFactory,
+      HistoryScope scope,
       RebuildInstances request,
       RebuildToken token) {
-    this.state = state;
-    this.log = log;
+    this.services = services;
+    state = services.state();
+    log = services.log();
+    scheduler = services.scheduler();
     this.readiness = readiness;
-    this.scheduler = scheduler;
     this.quotas = quotas;
     this.instanceRequests = instanceRequests;
-    this.batchFactory = batchFactory;
-    this.scanFactory = scanFactory;
+    this.scope = scope;
     this.request = request;
     this.token = token;
     startBatch();
   }
 
   private void startBatch() {
-    batch = batchFactory.get();
-    scan = scanFactory.apply(token);
+    batch = new RebuildBatch(services, scope, request.config());
+    String lastKey = token.lastKey();
+    scan =
+        new InstanceScan(
+            services.replica(),
+            state,
+            services.waiting(),
+            token.startPosition(),
+            lastKey == null ? null : lastKey.getBytes(UTF_8));
     hasListedAllKeys = false;
+    if (scope.hasStartTime()) {
+      loader =
+          new RewindLoader(services, scope, Rewind.WriteRule.STOP, RebuildBatch.MAX_BYTES * 3 / 4);
+      loader =
+          request.key() == null
+              ? loader.selectKeysAfter(lastKey, services.proposeAndGetLastIndex())
+              : loader.selectKey(request.key());
+    }
   }
 
   /** Takes a step for {@code call}. Returns {@code DONE} once the page is full, or is the last. */
@@ -98,6 +110,8 @@ final class Rebuild {
       throw new PawlException(
           ErrorCode.GENERATION_MISMATCH,
           "module " + request.module() + " was replaced during the rebuild");
+    } else if (loader != null) {
+      return loadRewinds(loader, stream, module);
     } else if (!hasListedAllKeys && batch.hasRoomForKey()) {
       return request.key() == null ? listNextKey(module) : addOnlyKey(module, request.key());
     } else if (batch.getCopies().isEmpty() && !isFinished()) {
@@ -107,6 +121,18 @@ final class Rebuild {
     Task.Progress progress =
         isPageComplete() ? Task.Progress.DONE : batch.catchUp(stream.tenant(), module);
     return progress == Task.Progress.DONE ? addResults(call, stream, module) : progress;
+  }
+
+  private Task.Progress loadRewinds(
+      RewindLoader current, ActiveStream stream, ActiveModule module) {
+    Task.Progress progress = current.runStep(stream.tenant(), module);
+    if (progress != Task.Progress.DONE) {
+      return progress;
+    }
+    batch.addRewinds(current.getRewinds(), module);
+    hasListedAllKeys = !current.hasOmittedKeys();
+    loader = null;
+    return Task.Progress.YIELDED;
   }
 
   private Task.Progress listNextKey(ActiveModule module) {
@@ -149,8 +175,12 @@ final class Rebuild {
       } else if (batch.planDueTimer(copy, module)) {
         break;
       }
+      boolean isEmpty = batch.findFailure(copy) == null && copy.getInstance().isEmpty();
+      if (scope.hasStartTime() && isEmpty && request.key() != null) {
+        InstanceRequests.requireExisting(instance, request.module(), request.key());
+      }
       // The store's keys include those of instances that were deleted since the last flush.
-      if (Instances.exists(instance) || request.key() != null) {
+      if (Instances.exists(instance) || (scope.hasStartTime() ? !isEmpty : request.key() != null)) {
         int sizeBytes = RESULT_OVERHEAD_BYTES + instance.length + copy.getSizeBytes();
         call.reserveReply(sizeBytes);
         results.add(replaceInstance(stream, module, copy, instance));
@@ -176,7 +206,10 @@ final class Rebuild {
               : failure);
     }
     Slice key = copy.encodeKey();
-    Instance before = instanceRequests.describe(key, instance);
+    Instance before =
+        Instances.exists(instance)
+            ? instanceRequests.describe(key, instance)
+            : new Instance(copy.getKey(), 0, 0, Bytes.EMPTY, List.of(), Etag.ABSENT);
     if (request.isDryRun()) {
       // With this etag, the result can be imported in place of the state that it was compared with.
       return copy.describeResult(before, before.generation(), before.etag());
@@ -189,7 +222,7 @@ final class Rebuild {
 
   private @Nullable Failure findRefusal(
       ActiveStream stream, RebuiltInstance copy, byte[] instance) {
-    if (!Instances.exists(instance)) {
+    if (!Instances.exists(instance) && !scope.hasStartTime()) {
       return Failure.of(
           ErrorCode.GENERATION_MISMATCH, "the instance was deleted during the rebuild");
     } else if (!copy.hasTargetVersion(stream.getModule(request.module()))) {
@@ -203,7 +236,8 @@ final class Rebuild {
       return failure;
     }
     int oldSize = Instances.viewState(instance, new Slice()).getLength();
-    return quotas.checkPut(stream, false, copy.getInstance().getState().length > oldSize);
+    boolean addsState = copy.getInstance().getState().length > oldSize;
+    return quotas.checkPut(stream, !Instances.exists(instance), addsState);
   }
 
   /** A leader may have replaced an instance, and lost its leadership before it answered. */
@@ -239,7 +273,8 @@ final class Rebuild {
     return other.module().equals(request.module())
         && Objects.equals(other.key(), request.key())
         && other.isDryRun() == request.isDryRun()
-        && other.config() == request.config();
+        && other.config() == request.config()
+        && other.sinceMillis() == request.sinceMillis();
   }
 
   void onProposed(long index, byte[] entry) {

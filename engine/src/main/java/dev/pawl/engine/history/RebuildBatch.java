@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.execution.DetachedRunner;
-import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.guest.RecordedRouter;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Router;
-import dev.pawl.engine.runtime.LeaderLog;
-import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
@@ -19,10 +16,10 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.wire.Bytes;
-import dev.pawl.replication.Replica;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -45,16 +42,13 @@ final class RebuildBatch {
   private static final int MIN_CATCH_UP_EVENT_COUNT = 10_000;
   private static final int CATCH_UP_EVENTS_PER_OLD_EVENT = 4;
 
-  private final int partitionId;
-  private final Replica replica;
-  private final LeaderLog log;
-  private final WaitingWork waiting;
+  private final HistoryServices services;
+  private final HistoryScope scope;
   private final Scheduler scheduler;
-  private final ExecutionPool executions;
   private final RebuildConfig config;
   private final SequencedMap<String, RebuiltInstance> copiesByKey = new LinkedHashMap<>();
   private @Nullable PlannedCallback plannedCallback;
-  private @Nullable RebuildHistory history;
+  private @Nullable BatchHistory history;
   private long sizeBytes;
   private boolean isTruncated;
 
@@ -65,21 +59,11 @@ final class RebuildBatch {
 
   private record PlannedCallback(RebuiltInstance copy, Invocation invocation) {}
 
-  RebuildBatch(
-      int partitionId,
-      Replica replica,
-      LeaderLog log,
-      WaitingWork waiting,
-      Scheduler scheduler,
-      ExecutionPool executions,
-      RebuildConfig config) {
+  RebuildBatch(HistoryServices services, HistoryScope scope, RebuildConfig config) {
+    this.services = services;
+    this.scope = scope;
     this.config = config;
-    this.partitionId = partitionId;
-    this.replica = replica;
-    this.log = log;
-    this.waiting = waiting;
-    this.scheduler = scheduler;
-    this.executions = executions;
+    scheduler = services.scheduler();
   }
 
   /** Adds the next key, before the first {@link #catchUp}. */
@@ -89,6 +73,19 @@ final class RebuildBatch {
     sizeBytes += copy.getSizeBytes();
   }
 
+  /** Adds all keys of a rebuild that has a start time. */
+  void addRewinds(List<Rewind> rewinds, ActiveModule module) {
+    rewinds.forEach(rewind -> addKey(rewind.getKey(), module));
+    long lastIndex = services.proposeAndGetLastIndex();
+    startHistory(new StartSearch(scope, rewinds, lastIndex, MAX_BYTES), module);
+  }
+
+  private void startHistory(StartSearch search, ActiveModule module) {
+    history =
+        new BatchHistory(
+            services, scope, copiesByKey.keySet(), search, ended -> onSearchEnded(ended, module));
+  }
+
   boolean hasRoomForKey() {
     return history == null && sizeBytes < MAX_BYTES * 3 / 4;
   }
@@ -96,27 +93,19 @@ final class RebuildBatch {
   /** Takes a step. Returns {@code DONE} if the copies reflect every record of the leader. */
   Task.Progress catchUp(Tenant tenant, ActiveModule module) {
     if (history == null) {
-      history =
-          new RebuildHistory(
-              partitionId,
-              replica,
-              log,
-              waiting,
-              tenant.getId(),
-              module.getId(),
-              copiesByKey.sequencedKeySet(),
-              this::onSearchEnded);
+      long lastIndex = services.proposeAndGetLastIndex();
+      startHistory(new StartSearch(scope, copiesByKey.keySet(), lastIndex), module);
     }
     if (remainingCatchUpCount < 0) {
       throw new PawlException(
           ErrorCode.QUOTA_EXCEEDED,
           "the rebuild cannot catch up in partition %d, because the tenant's new messages use most of its fuel there; send less, or raise fuel-per-second"
-              .formatted(partitionId));
+              .formatted(scope.partitionId()));
     }
     for (int count = 0; count < EVENTS_PER_STEP && scheduler.canRun(tenant); count++) {
       if (plannedCallback == null) {
         truncateToLimit();
-        HistoryEvent event = history.pollEvent();
+        HistoryEvent event = requireNonNull(history).pollEvent();
         if (event == null && history.isWaiting()) {
           return Task.Progress.BLOCKED;
         } else if (event == null) {
@@ -134,20 +123,24 @@ final class RebuildBatch {
     return Task.Progress.YIELDED;
   }
 
-  private void onSearchEnded(StartSearch search) {
+  private void onSearchEnded(StartSearch search, ActiveModule module) {
     while (copiesByKey.size() > search.getIncludedKeyCount()) {
       deferLastKey();
     }
     for (RebuiltInstance copy : copiesByKey.values()) {
       int oldSizeBytes = copy.getSizeBytes();
       copy.setTrappedTimers(search.getTrappedTimers(copy.getKey()));
+      Rewind rewind = search.findRewind(copy.getKey());
+      if (rewind != null) {
+        copy.startFrom(rewind, module);
+      }
       sizeBytes += copy.getSizeBytes() - oldSizeBytes;
     }
   }
 
   private void countEvent(HistoryEvent event) {
     if (lastOldIndex == 0) {
-      lastOldIndex = replica.getAppliedIndex();
+      lastOldIndex = services.replica().getAppliedIndex();
       remainingCatchUpCount = MIN_CATCH_UP_EVENT_COUNT;
     }
     boolean isOld = event.location().entryIndex() <= lastOldIndex;
@@ -156,7 +149,7 @@ final class RebuildBatch {
 
   /** Returns whether a copy that has caught up must first fire a timer, in {@link #catchUp}. */
   boolean planDueTimer(RebuiltInstance copy, ActiveModule module) {
-    boolean isDue = findFailure(copy) == null && copy.advanceTime(log.readTimeMillis());
+    boolean isDue = findFailure(copy) == null && copy.advanceTime(services.log().readTimeMillis());
     if (isDue) {
       planCallback(copy, module, copy.getSizeBytes());
     }
@@ -179,7 +172,7 @@ final class RebuildBatch {
   private void addEvent(HistoryEvent event, ActiveModule module) {
     RebuiltInstance copy = requireNonNull(copiesByKey.get(event.key()));
     int oldSizeBytes = copy.getSizeBytes();
-    copy.addEvent(event);
+    copy.addEvent(event, module);
     planCallback(copy, module, oldSizeBytes);
   }
 
@@ -196,7 +189,7 @@ final class RebuildBatch {
       planCallback(copy, module, oldSizeBytes);
       return Task.Progress.YIELDED;
     }
-    return new DetachedRunner(executions, scheduler, tenant, module)
+    return new DetachedRunner(services.executions(), scheduler, tenant, module)
         .runCallback(
             code,
             copy.getInstance(),

@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +36,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class RebuildRequests {
   /** A batch, its history's buffers, and two pages. */
-  private static final long REBUILD_BYTES = RebuildBatch.MAX_BYTES + (4 << 20);
+  static final long REBUILD_BYTES = RebuildBatch.MAX_BYTES + (4 << 20);
 
   static final long MAX_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Creates a rebuild that continues from a token. */
+  interface RebuildFactory {
+    Rebuild create(ActiveStream stream, RebuildInstances request, RebuildToken token);
+  }
 
   private record RebuildId(int streamId, long id) {}
 
@@ -67,7 +71,7 @@ final class RebuildRequests {
   private final RandomGenerator random;
   private final NodeMemory memory;
   private final InstanceRequests instanceRequests;
-  private final BiFunction<RebuildInstances, RebuildToken, Rebuild> rebuildFactory;
+  private final RebuildFactory rebuildFactory;
   private final Map<RebuildId, OpenRebuild> rebuildsById = new LinkedHashMap<>();
 
   RebuildRequests(
@@ -78,7 +82,7 @@ final class RebuildRequests {
       RandomGenerator random,
       NodeMemory memory,
       InstanceRequests instanceRequests,
-      BiFunction<RebuildInstances, RebuildToken, Rebuild> rebuildFactory) {
+      RebuildFactory rebuildFactory) {
     this.state = state;
     this.requestQueue = requestQueue;
     this.directory = directory;
@@ -97,6 +101,9 @@ final class RebuildRequests {
         && !directory.getDefinitions().isEnabled(ClusterFeature.DECLARED_LAYOUTS)) {
       throw RebuildConfig.createUnsupportedError();
     }
+    if (request.sinceMillis() != 0) {
+      HistoryScope.checkStartTime(request.sinceMillis(), directory);
+    }
     Function<ActiveStream, Task.Progress> step =
         request.pageToken().length == 0
             ? stream -> issueToken(call, stream, request)
@@ -114,7 +121,8 @@ final class RebuildRequests {
             module.getCurrentVersion(),
             state.getPosition(),
             null);
-    call.replyAfterConfirmation(new RebuildPage(List.of(), token.encode(), request.config()));
+    call.replyAfterConfirmation(
+        new RebuildPage(List.of(), token.encode(), request.config(), request.sinceMillis()));
     return Task.Progress.DONE;
   }
 
@@ -165,7 +173,7 @@ final class RebuildRequests {
       long nowNanos = scheduler.getNowNanos();
       deadlineNanos = Math.min(deadlineNanos, nowNanos + MAX_CALL_NANOS);
       boolean isDue = nowNanos >= deadlineNanos;
-      OpenRebuild open = findOrOpenRebuild(stream.tenant().getId());
+      OpenRebuild open = findOrOpenRebuild(stream);
       if (open == null) {
         return isDue
             ? reply(new RebuildPage(List.of(), request.pageToken()))
@@ -189,14 +197,15 @@ final class RebuildRequests {
     }
 
     /** Returns null while the tenant has no room for another rebuild. */
-    private @Nullable OpenRebuild findOrOpenRebuild(int tenantId) {
+    private @Nullable OpenRebuild findOrOpenRebuild(ActiveStream stream) {
+      int tenantId = stream.tenant().getId();
       OpenRebuild open = rebuildsById.get(id);
       if (open != null && open.rebuild.isRequestedBy(request) && hasRecentToken(open)) {
         return open;
       }
       dropRebuild(id);
       if (memory.tryAcquireRebuildBytes(tenantId, REBUILD_BYTES, scheduler.getNowNanos())) {
-        Rebuild rebuild = rebuildFactory.apply(request, token);
+        Rebuild rebuild = rebuildFactory.create(stream, request, token);
         rebuildsById.put(id, new OpenRebuild(rebuild, tenantId, request.pageToken()));
       }
       return rebuildsById.get(id);
@@ -223,7 +232,8 @@ final class RebuildRequests {
 
     private Task.Progress reply(RebuildPage page) {
       call.replyAfterConfirmation(
-          new RebuildPage(page.results(), page.nextPageToken(), request.config()));
+          new RebuildPage(
+              page.results(), page.nextPageToken(), request.config(), request.sinceMillis()));
       return Task.Progress.DONE;
     }
   }

@@ -7,19 +7,18 @@ import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.HistoryEvent;
-import dev.pawl.engine.log.HistoryEvent.Location;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.log.SplitMix;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.time.Instant;
@@ -31,20 +30,20 @@ final class RebuiltInstance {
   /** Also covers the key's entries in the maps of the batch and its history. */
   private static final int OVERHEAD_BYTES = 512;
 
-  /** Ends the rebuild of a version whose timers repeat faster than they run. */
-  private static final int MAX_UNRECORDED_FIRING_COUNT = 1_000_000;
-
   private final String key;
   private final int version;
   private final RebuildConfig config;
   private final RecordedTimers recordedTimers = new RecordedTimers();
   private @Nullable DetachedInstance instance;
   private @Nullable Failure failure;
-  private @Nullable Location start;
+  private @Nullable DerivedSeeds seeds;
   private @Nullable HistoryEvent pendingEvent;
 
   /** The version whose layout the state has. */
   private int stateVersion;
+
+  private int stateLayout;
+  private boolean isRewound;
 
   /** The version whose configuration the planned callback gets. */
   private int configVersion;
@@ -56,7 +55,6 @@ final class RebuiltInstance {
   private long horizonMillis;
 
   private int unrecordedFiringCount;
-  private long derivedSeedCount;
   private long inputCount;
   private long skippedCount;
 
@@ -87,17 +85,33 @@ final class RebuiltInstance {
     }
   }
 
+  /** Takes the result of the instance's rewind, before the first event. */
+  void startFrom(Rewind rewind, ActiveModule module) {
+    isRewound = true;
+    PastInstance past = rewind.findResult();
+    if (failure == null && past != null) {
+      start(past, module);
+    } else if (failure == null) {
+      failure = rewind.findFailure();
+    }
+  }
+
+  private void start(PastInstance past, ActiveModule module) {
+    instance = new DetachedInstance(past.image().state(), past.image().timers());
+    recordedTimers.setTimers(past.image().timers());
+    seeds = new DerivedSeeds(past.location());
+    stateVersion = past.isEmpty() ? version : past.image().moduleVersion();
+    stateLayout = past.findLayout(module);
+    timeMillis = past.timeMillis();
+  }
+
   /** Takes the instance's next event. The caller then runs all of {@link #pollCallback}. */
-  void addEvent(HistoryEvent event) {
+  void addEvent(HistoryEvent event, ActiveModule module) {
     switch (event) {
-      case Start first when start == null -> {
-        instance = new DetachedInstance(first.state(), first.timers());
-        recordedTimers.applyEvent(first);
-        start = first.location();
-        stateVersion =
-            first.state().length + first.timers().length == 0 ? version : first.moduleVersion();
-        timeMillis = first.timeMillis();
-      }
+      case Start first when seeds == null ->
+          start(new PastInstance(first, first.location()), module);
+      // A callback had deleted the instance, which the current version need not have done.
+      case Start later when isRewound && later.origin() == HistoryEvent.Origin.CREATION -> {}
       case Start later when later.origin() != HistoryEvent.Origin.REBUILD ->
           refuse(
               ErrorCode.GENERATION_MISMATCH,
@@ -117,7 +131,7 @@ final class RebuiltInstance {
   /** Lets time pass after the last event, and returns whether that has made a callback due. */
   boolean advanceTime(long nowMillis) {
     horizonMillis = nowMillis;
-    return findDueTimer() != null;
+    return stateVersion != version || findDueTimer() != null;
   }
 
   /** Returns the next callback to run on {@link #getInstance}, or null if none is due. */
@@ -157,22 +171,28 @@ final class RebuiltInstance {
     return invocation.getCallback() == Callback.TIMER && !invocation.isResubmitted();
   }
 
-  /** A state that was put has the layout of the version that was current then. */
+  /** A state that was put or rewound has the layout of the version that it was on. */
   private @Nullable Invocation planConversion(ActiveModule module) {
     UpgradePlan plan = module.getUpgradePlan(version);
     UpgradePlan.Step step =
-        module.hasVersion(stateVersion)
-            ? plan.getNextStep(stateVersion, plan.getLayout(stateVersion), stateVersion)
-            : new UpgradePlan.Stay();
+        stateLayout == VersionUsage.UNKNOWN_LAYOUT
+            ? new UpgradePlan.Stay()
+            : stateVersion == 0 && stateLayout == plan.getLayout(version)
+                ? new UpgradePlan.Adopt(version)
+                : plan.getNextStep(stateVersion, stateLayout, stateVersion);
     switch (step) {
       case UpgradePlan.Stay _ ->
           refuse(
               ErrorCode.HISTORY_EXPIRED,
-              "the instance starts from a put, and no on_upgrade converts the layout of version %d to that of version %d"
-                  .formatted(stateVersion, version));
-      case UpgradePlan.Adopt(int next) -> stateVersion = next;
+              "the instance starts from a state of layout %d, which no on_upgrade converts to that of version %d"
+                  .formatted(stateLayout, version));
+      case UpgradePlan.Adopt(int next) -> {
+        stateVersion = next;
+        stateLayout = plan.getLayout(next);
+      }
       case UpgradePlan.Convert(int next, int argument) -> {
         stateVersion = next;
+        stateLayout = plan.getLayout(next);
         configVersion = next;
         return createInvocation(Callback.UPGRADE, argument);
       }
@@ -192,11 +212,11 @@ final class RebuiltInstance {
   }
 
   private @Nullable Invocation planFiring(Timer timer, ActiveModule module) {
-    if (++unrecordedFiringCount > MAX_UNRECORDED_FIRING_COUNT) {
+    if (++unrecordedFiringCount > RecordedTimers.MAX_UNRECORDED_FIRING_COUNT) {
       refuse(
           ErrorCode.TOO_LARGE,
           "version %d sets over %d timers that are not in the instance's history"
-              .formatted(version, MAX_UNRECORDED_FIRING_COUNT));
+              .formatted(version, RecordedTimers.MAX_UNRECORDED_FIRING_COUNT));
       return null;
     }
     timeMillis = getFiringMillis(timer);
@@ -272,9 +292,7 @@ final class RebuiltInstance {
 
   /** A callback that drew no random value has no recorded seed. Every rebuild derives the same. */
   private byte[] deriveSeed() {
-    long entrySeed = SplitMix.mix(requireNonNull(start).entryIndex());
-    return SplitMix.encodeSeed(
-        SplitMix.mix(SplitMix.mix(entrySeed + start.recordIndex()) + ++derivedSeedCount));
+    return requireNonNull(seeds).deriveSeed();
   }
 
   /** The input was acknowledged and is no dead letter, so a state without it would lose it. */

@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The timers that an instance had at a point of its history. The history tells when each of them
- * fired. A rebuild must itself fire any other timer that its version sets.
+ * fired. A rebuild or backtest must itself fire any other timer that its version sets.
  *
  * <p>A firing that trapped belongs to its dead letter, which may be resubmitted before or after the
  * rebuild. So while the instance had such a timer, the copy's timer of that id does not fire.
  */
 final class RecordedTimers {
+  /** Ends a copy whose version's timers repeat faster than they run. */
+  static final int MAX_UNRECORDED_FIRING_COUNT = 1_000_000;
+
   private static final int TRAPPED_TIMER_BYTES = 80;
 
   private byte[] timers = Bytes.EMPTY;
@@ -39,9 +42,13 @@ final class RecordedTimers {
             .anyMatch(timer -> timer.id() == id && trappedTimers.contains(timer));
   }
 
+  void setTimers(byte[] newTimers) {
+    timers = newTimers.clone();
+  }
+
   void applyEvent(HistoryEvent event) {
     if (event instanceof Start start) {
-      timers = start.timers().clone();
+      setTimers(start.timers());
     } else if (event instanceof RecordedCallback callback && !callback.isMergedWithNext()) {
       WireReader effects = new WireReader(callback.effects());
       Delta.skip(effects);

@@ -216,7 +216,9 @@ final class ReplayRun {
 
     Attempt(int moduleId, byte[] stored) {
       this.moduleId = moduleId;
-      history = new InstanceHistory(tenantId, moduleId, request.key(), maxHistoryBytes);
+      history =
+          new InstanceHistory(
+              tenantId, request.streamId(), moduleId, request.key(), maxHistoryBytes);
       storedState = Instances.viewState(stored, new Slice()).toByteArray();
       storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
       log.propose();
@@ -232,7 +234,9 @@ final class ReplayRun {
 
     void unloadHistory() {
       unloadedCount = history.getCheckpoints().size();
-      history = new InstanceHistory(tenantId, moduleId, request.key(), maxHistoryBytes);
+      history =
+          new InstanceHistory(
+              tenantId, request.streamId(), moduleId, request.key(), maxHistoryBytes);
       toUndo = toUndo == null ? null : Collections.emptyIterator();
       trimSteps(MAX_PAUSED_REPLY_BYTES);
     }

@@ -153,8 +153,10 @@ final class PutRequests {
     log.proposeIfFull();
     for (int index = 0; index < keys.size(); index++) {
       byte[] state = request.instances().get(index).state();
-      log.appendPut(stream, module, keys.get(index), getInstance(module, keys.get(index)), state);
-      scheduler.chargeCallback(stream.tenant(), 0, CallbackContext.CHECKPOINT_FUEL + state.length);
+      byte[] instance = getInstance(module, keys.get(index));
+      int loggedBytes = state.length + Instances.getStateSize(instance);
+      log.appendPut(stream, module, keys.get(index), instance, state);
+      scheduler.chargeCallback(stream.tenant(), 0, CallbackContext.CHECKPOINT_FUEL + loggedBytes);
     }
     call.replyAfterCommit(new Done());
     return Task.Progress.DONE;

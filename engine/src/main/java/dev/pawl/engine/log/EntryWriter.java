@@ -241,6 +241,24 @@ public final class EntryWriter {
       int moduleId, long generation, int version, byte[] state, Slice timers, boolean isRebuild) {
     writeInstanceRecord(
         RecordType.PUT, isRebuild ? RecordCursor.IS_REBUILD : 0, moduleId, generation, version);
+    return writeStateAndTimers(state, timers);
+  }
+
+  public LogRecord writeReplaced(
+      int moduleId, long generation, int version, byte[] state, Slice timers) {
+    writeInstanceRecord(RecordType.NOTE_REPLACED, moduleId, generation, version);
+    return writeStateAndTimers(state, timers);
+  }
+
+  /** Copies a record that has the fields {@code module, generation, version, effects}. */
+  void copyInstanceRecord(RecordCursor record) {
+    int flags = record.isRebuild() ? RecordCursor.IS_REBUILD : 0;
+    writeInstanceRecord(
+        record.getType(), flags, record.moduleId, record.generation, record.moduleVersion);
+    writeEffects(record.getEffects().toByteArray(), record.effectsLength);
+  }
+
+  private LogRecord writeStateAndTimers(byte[] state, Slice timers) {
     WireWriter effects = new WireWriter().writeSized(state);
     effects.writeRaw(timers.getArray(), timers.getOffset(), timers.getLength());
     writeEffects(effects.getArray(), effects.getSize());

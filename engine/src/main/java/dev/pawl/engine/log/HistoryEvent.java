@@ -1,6 +1,7 @@
 package dev.pawl.engine.log;
 
 import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +22,26 @@ public sealed interface HistoryEvent {
 
   /** Why an instance has the state that a lifetime starts with. */
   enum Origin {
-    /** A creation, reset or put, on which no earlier input has an effect. */
-    NEW,
+    /** The checkpoint at the same location found no instance. */
+    CREATION,
+    PUT,
+    /** A reset or a delete. */
+    RESET,
+    ERASURE,
     REBUILD,
     RESTORE
   }
 
-  /** The start of a lifetime, with the state and timers that it left. */
+  /** An instance's state and timers, and the version whose layout they have. */
+  record Image(int moduleVersion, byte[] state, byte[] timers) {
+    public static final Image ABSENT = new Image(0, Bytes.EMPTY, Bytes.EMPTY);
+  }
+
+  /**
+   * The start of a lifetime, with the state and timers that it left.
+   *
+   * @param replaced the instance before it, or null if the log does not have that
+   */
   record Start(
       String key,
       Location location,
@@ -35,7 +49,8 @@ public sealed interface HistoryEvent {
       int moduleVersion,
       long timeMillis,
       byte[] state,
-      byte[] timers)
+      byte[] timers,
+      @Nullable Image replaced)
       implements HistoryEvent {}
 
   /** Of callbacks whose deltas were merged, the last has the {@code effects} of all. */
@@ -51,8 +66,15 @@ public sealed interface HistoryEvent {
    * A checkpoint in an entry that lacks its inputs.
    *
    * @param trappedTimer the timer that it consumed, if its callback trapped
+   * @param upgradeArgument the argument of its {@code on_upgrade}, or null for another callback
    */
-  record MissingInput(String key, Location location, @Nullable Timer trappedTimer)
+  record MissingInput(
+      String key,
+      Location location,
+      @Nullable Timer trappedTimer,
+      int moduleVersion,
+      @Nullable Integer upgradeArgument,
+      byte[] effects)
       implements HistoryEvent {}
 
   String key();
@@ -63,10 +85,15 @@ public sealed interface HistoryEvent {
     return OVERHEAD_BYTES
         + 2 * key().length()
         + switch (this) {
-          case Start start -> start.state().length + start.timers().length;
+          case Start start ->
+              start.state().length
+                  + start.timers().length
+                  + (start.replaced() instanceof Image(_, byte[] state, byte[] timers)
+                      ? state.length + timers.length
+                      : 0);
           case RecordedCallback callback ->
               callback.effects().length + callback.invocation().getInput().getLength();
-          case MissingInput _ -> 0;
+          case MissingInput checkpoint -> checkpoint.effects().length;
         };
   }
 

@@ -1,5 +1,6 @@
 package dev.pawl.engine.log;
 
+import dev.pawl.engine.log.HistoryEvent.Image;
 import dev.pawl.engine.log.HistoryEvent.Location;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.Origin;
@@ -12,6 +13,7 @@ import dev.pawl.sandbox.api.Callback;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,26 @@ import org.jspecify.annotations.Nullable;
  * Extracts the {@link HistoryEvent}s of some of a module's instances from log entries, or from
  * their {@link TenantExtracts}. It is thread-safe if {@code keyFilter} is.
  */
-public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
+public record HistoryParser(int streamId, int moduleId, Predicate<String> keyFilter) {
+  /** Returns the time of an entry or extract. It never falls from one entry to the next. */
+  public static long readTimeMillis(byte[] stored) {
+    return RecordCursor.readHeader(unwrapEntry(stored)).timeMillis();
+  }
+
+  private static byte[] unwrapEntry(byte[] stored) {
+    return Format1Entry.translate(TenantExtracts.unwrapEntry(stored), 0);
+  }
+
+  /** Passes the key of each of the entry's selected checkpoints. */
+  public void visitCallbackKeys(byte[] stored, Consumer<String> visitor) {
+    for (RecordCursor record = new RecordCursor().openEntry(unwrapEntry(stored));
+        record.advance(); ) {
+      if (record.getType() == RecordType.CHECKPOINT && isSelected(record)) {
+        visitor.accept(record.getKey().decodeText());
+      }
+    }
+  }
+
   /**
    * Returns the events of the entry at {@code entryIndex}, in order. They share no memory with it.
    */
@@ -29,11 +50,14 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
     boolean isExtract = (byte) extract.readByte() == TenantExtracts.FORMAT;
     WireReader recordIndexes = new WireReader(isExtract ? extract.readSized() : Bytes.EMPTY);
     byte[] entry = isExtract ? extract.readSized() : Format1Entry.translate(stored, 0);
-    if (CompressedInputs.isCompressed(entry) && !RecordCursor.hasRecord(entry, this::isSelected)) {
+    if (hasInputs
+        && CompressedInputs.isCompressed(entry)
+        && !RecordCursor.hasRecord(entry, this::isSelected)) {
       return events;
     }
     RecordCursor record = new RecordCursor().openEntry(entry);
     InputCursor inputs = hasInputs ? new InputCursor(entry) : null;
+    Image replaced = null;
     for (int recordCount = 0; record.advance(); recordCount++) {
       int recordIndex = isExtract ? recordIndexes.readCount() : recordCount;
       if (inputs != null) {
@@ -45,8 +69,9 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
       String key = record.getKey().decodeText();
       Location location = new Location(entryIndex, recordIndex);
       if (isStart(record)) {
-        events.add(readStart(key, location, record));
+        events.add(readStart(key, location, record, replaced));
       }
+      replaced = record.getType() == RecordType.NOTE_REPLACED ? readImage(record) : null;
       if (record.getType() == RecordType.CHECKPOINT && inputs != null) {
         Invocation invocation = inputs.copyInvocation(record);
         for (Invocation next : inputs.copyMergedInvocations(record)) {
@@ -56,7 +81,14 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
         byte[] effects = record.getEffects().toByteArray();
         events.add(new RecordedCallback(key, location, invocation, record.isTrapped(), effects));
       } else if (record.getType() == RecordType.CHECKPOINT) {
-        events.add(new MissingInput(key, location, findTrappedTimer(record)));
+        events.add(
+            new MissingInput(
+                key,
+                location,
+                findTrappedTimer(record),
+                record.getModuleVersion(),
+                record.getCallback() == Callback.UPGRADE ? record.getArgument() : null,
+                record.getEffects().toByteArray()));
       }
     }
     return events;
@@ -64,19 +96,24 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
 
   private boolean isSelected(RecordCursor record) {
     return hasEvents(record)
-        && record.getModuleId() == moduleId
+        && (record.getType() == RecordType.ERASE_KEY
+            ? record.getStreamId() == streamId
+            : record.getModuleId() == moduleId)
         && keyFilter.test(record.getKey().decodeText());
   }
 
   static boolean hasEvents(RecordCursor record) {
-    return record.isInstanceRecord()
-        && (record.getType() == RecordType.CHECKPOINT || isStart(record));
+    return record.getType() == RecordType.CHECKPOINT
+        || record.getType() == RecordType.NOTE_REPLACED
+        || isStart(record);
   }
 
   private static boolean isStart(RecordCursor record) {
-    return record.getType() == RecordType.PUT
-        || record.getType() == RecordType.RESET
-        || record.getGeneration() == 0;
+    return switch (record.getType()) {
+      case PUT, RESET, DELETE, ERASE_KEY -> true;
+      case CHECKPOINT -> record.getGeneration() == 0;
+      default -> false;
+    };
   }
 
   private static @Nullable Timer findTrappedTimer(RecordCursor record) {
@@ -88,20 +125,36 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
     return Timers.readRemovedTimer(effects);
   }
 
-  private static Start readStart(String key, Location location, RecordCursor record) {
-    int version = record.getModuleVersion();
-    long timeMillis = record.getHeader().timeMillis();
-    if (record.getType() != RecordType.PUT) {
-      return new Start(key, location, Origin.NEW, version, timeMillis, Bytes.EMPTY, Bytes.EMPTY);
-    }
+  private static Start readStart(
+      String key, Location location, RecordCursor record, @Nullable Image noted) {
+    boolean wasAbsent = record.getGeneration() == 0;
+    Origin origin =
+        switch (record.getType()) {
+          case CHECKPOINT -> Origin.CREATION;
+          case ERASE_KEY -> Origin.ERASURE;
+          case PUT ->
+              !record.isRebuild()
+                  ? Origin.PUT
+                  : wasAbsent && noted == null ? Origin.RESTORE : Origin.REBUILD;
+          default -> Origin.RESET;
+        };
+    Image image = record.getType() == RecordType.PUT ? readImage(record) : Image.ABSENT;
+    return new Start(
+        key,
+        location,
+        origin,
+        origin == Origin.ERASURE ? 0 : record.getModuleVersion(),
+        record.getHeader().timeMillis(),
+        image.state(),
+        image.timers(),
+        wasAbsent && (origin == Origin.CREATION || origin == Origin.PUT) ? Image.ABSENT : noted);
+  }
+
+  private static Image readImage(RecordCursor record) {
     byte[] effects = record.getEffects().toByteArray();
     WireReader reader = new WireReader(effects);
     byte[] state = reader.readSized();
     byte[] timers = Arrays.copyOfRange(effects, reader.getPosition(), effects.length);
-    Origin origin =
-        !record.isRebuild()
-            ? Origin.NEW
-            : record.getGeneration() == 0 ? Origin.RESTORE : Origin.REBUILD;
-    return new Start(key, location, origin, version, timeMillis, state, timers);
+    return new Image(record.getModuleVersion(), state, timers);
   }
 }

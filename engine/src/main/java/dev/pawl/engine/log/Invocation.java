@@ -23,6 +23,7 @@ public final class Invocation {
   private int argument;
   private boolean isResubmitted;
   private boolean isMissingExportAllowed;
+  private boolean isBacktest;
 
   private int moduleVersion;
   private long timeMillis;
@@ -141,9 +142,15 @@ public final class Invocation {
     return isMissingExportAllowed;
   }
 
-  /** Returns whether the time and the seed are recorded ones. */
-  public boolean isRecorded() {
-    return seedSource == null;
+  /** Marks a callback that has recorded values, but whose result verifies no recorded one. */
+  public Invocation markBacktest() {
+    isBacktest = true;
+    return this;
+  }
+
+  /** Returns whether the callback repeats a recorded one, other than in a backtest. */
+  public boolean isReplay() {
+    return seedSource == null && !isBacktest;
   }
 
   public boolean isResubmitted() {

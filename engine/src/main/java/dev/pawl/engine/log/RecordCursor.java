@@ -99,7 +99,7 @@ public final class RecordCursor extends LogRecord {
         readInstance(head);
         moduleVersion = reader.readCount();
       }
-      case PUT -> {
+      case PUT, NOTE_REPLACED -> {
         isRebuild = (head & IS_REBUILD) != 0;
         readInstance(head);
         moduleVersion = reader.readCount();

@@ -107,7 +107,8 @@ public enum RecordType {
    * {@code module, generation, version, effects}: starts a new lifetime. The effects are its state,
    * sized, and then its timers, so that a replay can start here. A flag marks the result of a
    * rebuild, which the next rebuild ignores. With the generation 0, it marks a restored instance,
-   * whose state is likewise the result of earlier inputs.
+   * whose state is likewise the result of earlier inputs, unless it follows a {@link
+   * #NOTE_REPLACED}.
    */
   PUT,
   /**
@@ -163,5 +164,10 @@ public enum RecordType {
    * {@code tenant, stream, id, value}: the named source {@code id} skips from its mark to the
    * sequence {@code value}; see {@code SourceGaps}.
    */
-  NOTE_SOURCE_GAP
+  NOTE_SOURCE_GAP,
+  /**
+   * Like a {@link #PUT}, but changes nothing: the instance that the next record replaces, so that
+   * it can be undone. It needs cluster version 4.
+   */
+  NOTE_REPLACED
 }

@@ -85,7 +85,10 @@ public final class TenantExtracts implements HistorySplitter {
   }
 
   private static boolean hasEffects(RecordCursor record) {
-    return record.getType() == RecordType.CHECKPOINT || record.getType() == RecordType.PUT;
+    return switch (record.getType()) {
+      case CHECKPOINT, PUT, NOTE_REPLACED -> true;
+      default -> false;
+    };
   }
 
   @Override
@@ -155,19 +158,10 @@ public final class TenantExtracts implements HistorySplitter {
             entry.writeSubject(
                 record.tenantId, record.streamId, record.getKey(), inputs.getPayload());
         case CHECKPOINT -> entry.writeCheckpoint(checkpoint.copyFrom(record, inputs.getSeed()));
-        case PUT -> {
-          WireReader effects = new WireReader(record.getEffects().toByteArray());
-          byte[] state = effects.readSized();
-          Slice timers =
-              new Slice().wrap(effects.getArray(), effects.getPosition(), effects.getRemaining());
-          entry.writePut(
-              record.moduleId,
-              record.generation,
-              record.moduleVersion,
-              state,
-              timers,
-              record.isRebuild());
-        }
+        case PUT, NOTE_REPLACED -> entry.copyInstanceRecord(record);
+        case ERASE_KEY ->
+            entry.writeStreamRecord(
+                record.getType(), record.tenantId, record.streamId, record.id, record.value);
         default ->
             entry.writeInstanceRecord(
                 record.getType(), record.moduleId, record.generation, record.moduleVersion);

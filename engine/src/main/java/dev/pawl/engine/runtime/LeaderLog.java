@@ -50,6 +50,9 @@ public final class LeaderLog {
   /** A record of 50 bytes can create an instance of 64 KiB. */
   private static final int FULL_INSTANCE_BYTES = 4 << 20;
 
+  /** One put of 256 small states may replace 16 MiB. The states past this size are not logged. */
+  private static final int MAX_REPLACING_ENTRY_BYTES = 2 << 20;
+
   private static final Slice NO_INPUT = new Slice();
 
   private final Replica replica;
@@ -272,9 +275,13 @@ public final class LeaderLog {
 
   /** Appends a change of an existing instance that runs no callback. */
   public void appendInstanceChange(
-      RecordType type, ActiveStream stream, int moduleId, Slice key, long generation, int version) {
+      RecordType type, ActiveStream stream, int moduleId, Slice key, byte[] instance, int version) {
+    long generation = Instances.getGeneration(instance);
     proposeIfFull();
     appendSubject(stream, key, NO_INPUT);
+    if (type == RecordType.RESET || type == RecordType.DELETE) {
+      appendReplaced(moduleId, instance);
+    }
     apply(entry.advancePosition().writeInstanceRecord(type, moduleId, generation, version));
     appendNewLayouts(stream);
   }
@@ -283,6 +290,9 @@ public final class LeaderLog {
   public void appendPut(
       ActiveStream stream, ActiveModule module, Slice key, byte[] instance, byte[] newState) {
     appendSubject(stream, key, NO_INPUT);
+    if (Instances.exists(instance) && entry.getSizeBytes() < MAX_REPLACING_ENTRY_BYTES) {
+      appendReplaced(module.getId(), instance);
+    }
     apply(
         entry
             .advancePosition()
@@ -306,6 +316,7 @@ public final class LeaderLog {
       DetachedInstance copy) {
     proposeIfFull();
     appendSubject(stream, key, NO_INPUT);
+    appendReplaced(moduleId, instance);
     apply(
         entry
             .advancePosition()
@@ -317,6 +328,17 @@ public final class LeaderLog {
                 Slice.of(copy.getEncodedTimers()),
                 /* isRebuild= */ true));
     appendNewLayouts(stream);
+  }
+
+  private void appendReplaced(int moduleId, byte[] instance) {
+    if (directory.getDefinitions().isEnabled(ClusterFeature.REPLACED_STATES)) {
+      entry.writeReplaced(
+          moduleId,
+          Instances.getGeneration(instance),
+          Instances.getModuleVersion(instance),
+          Instances.viewState(instance, new Slice()).toByteArray(),
+          Instances.viewTimers(instance, new Slice()));
+    }
   }
 
   /** Deletes the existing {@code instances} of a key and starts its erasure, atomically. */

@@ -21,6 +21,7 @@ public final class WaitingWork {
     QUERIES(30),
     REBUILDS(30),
     REPLAYS(30),
+    BACKTESTS(30),
     /** A timer is never given up. */
     TIMERS(Long.MAX_VALUE);
 

@@ -200,7 +200,7 @@ public final class RecordApplier {
 
   /** Adds the records that change the instances, or every kind of row. Features add the others. */
   private void setCoreHandlers() {
-    setHandler((_, _) -> {}, RecordType.SUBJECT);
+    setHandler((_, _) -> {}, RecordType.SUBJECT, RecordType.NOTE_REPLACED);
     setHandler((record, _) -> moveMark(record), RecordType.MARK);
     setHandler(
         (record, entry) -> instanceApplier.apply(record, entry, InstanceTable.NO_SLOT),

@@ -93,6 +93,9 @@ public enum ClusterFeature {
   /** An entry may have compressed inputs, and deltas of states in which bytes have moved. */
   COMPACT_ENTRIES(4),
 
+  /** The log has the state that a put, reset, delete or rebuild replaces. */
+  REPLACED_STATES(4),
+
   /** Module versions may have the execution level of this name. */
   THIRD_SCRIPT_ENGINE(4),
   /** Binaries and configurations are files outside the catalog, on the nodes that need them. */

@@ -352,6 +352,7 @@ final class ControlLoop implements NodeLoop {
   @Override
   public void endTurn() {
     timers.runDue();
+    modules.getCandidates().dropUnusedModules();
     host.endTurn();
     cachedEntryBytes = host.getCachedBytes();
     if (machine != null && machine.hasUncommittedProposals()) {

@@ -116,6 +116,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private final ModuleLoader loader;
   private final Clock clock;
   private final BooleanSupplier isFetchingBlobs;
+  private final CandidateCache candidates;
   private final Map<CodeId, Slot> slotsByCode = new ConcurrentHashMap<>();
   private final Map<Integer, List<Reference>> referencesByStreamId = new HashMap<>();
   private final Map<Integer, Charge> definitionChargesByStreamId = new HashMap<>();
@@ -141,6 +142,23 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     this.loader = loader;
     this.clock = clock;
     this.isFetchingBlobs = isFetchingBlobs;
+    candidates =
+        new CandidateCache(loader.getRuntime(), loader.getExecutor(), clock, this::reserveBytes);
+  }
+
+  @Override
+  public CandidateCache getCandidates() {
+    return candidates;
+  }
+
+  /** Charges memory that no eviction frees, until the result runs. */
+  private synchronized Runnable reserveBytes(int tenantId, long sizeBytes) {
+    requireRoom(tenantId, sizeBytes);
+    chargeDefinition(tenantId, sizeBytes);
+    if (!hasRoom(0)) {
+      evictUntilFits(0);
+    }
+    return () -> chargeDefinition(tenantId, -sizeBytes);
   }
 
   @Override
@@ -528,7 +546,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     Map<Integer, Long> bytesByTenantId = new HashMap<>();
     loadedSlots.forEach(slot -> bytesByTenantId.merge(slot.tenantId, slot.loadedBytes, Long::sum));
     long shareBytes = loadedBytes.get() / 4;
-    List<Candidate> candidates =
+    List<Candidate> evictionOrder =
         loadedSlots.stream()
             .map(slot -> new Candidate(slot, slot.lastUse))
             .sorted(
@@ -539,7 +557,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
                         it -> bytesByTenantId.getOrDefault(it.slot().tenantId, 0L) <= shareBytes)
                     .thenComparingLong(Candidate::lastUse))
             .toList();
-    for (Candidate candidate : candidates) {
+    for (Candidate candidate : evictionOrder) {
       if (!hasRoom(sizeBytes + pool.getCapacity() / EVICTION_DIVISOR)) {
         unload(candidate.slot());
       }

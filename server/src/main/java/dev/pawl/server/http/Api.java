@@ -35,6 +35,7 @@ final class Api {
                 new OutputEndpoints(pools).createRoutes(binder),
                 SubscriptionEndpoints.createRoutes(binder),
                 InstanceEndpoints.createRoutes(binder),
+                BacktestEndpoint.createRoutes(binder),
                 DiagnosticEndpoints.createRoutes(binder),
                 SourceEndpoints.createRoutes(binder),
                 ClusterEndpoints.createRoutes(binder),

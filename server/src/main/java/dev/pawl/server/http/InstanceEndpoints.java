@@ -95,14 +95,16 @@ final class InstanceEndpoints {
                 MODULE + "/rebuild",
                 binder.bindAdmin(InstanceEndpoints::rebuildInstances),
                 "dry_run",
-                "config")
+                "config",
+                "since")
             .allowRepeat(),
         Route.of(
                 "POST",
                 INSTANCE + "/rebuild",
                 binder.bindAdmin(InstanceEndpoints::rebuildInstance),
                 "dry_run",
-                "config")
+                "config",
+                "since")
             .allowRepeat(),
         Route.of(
             "GET",
@@ -290,7 +292,8 @@ final class InstanceEndpoints {
                 path.module(),
                 key,
                 isDryRun(exchange),
-                getConfig(exchange))));
+                getConfig(exchange),
+                BacktestEndpoint.findStartTime(exchange))));
   }
 
   static FullHttpResponse rebuildInstances(Exchange exchange, Admin admin) throws IOException {
@@ -320,6 +323,7 @@ final class InstanceEndpoints {
             path.module(),
             isDryRun(exchange),
             getConfig(exchange),
+            BacktestEndpoint.findStartTime(exchange),
             listResult);
     return Responses.createJson(
         Rows.describeRebuildSummary(summary)

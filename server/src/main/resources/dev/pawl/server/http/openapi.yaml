@@ -803,6 +803,24 @@ paths:
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/backtest:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: backtestModule
+      x-commands: [module backtest]
+      summary: Runs a file that is not deployed on the module's recorded inputs, with the current configuration, and compares its outputs with the recorded ones. It changes nothing.
+      parameters:
+        - { name: since, in: query, required: true, schema: { type: string }, description: "An instant, epoch milliseconds, or a duration before now such as 1h." }
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: { schema: { type: string, format: binary } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Backtest" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/rebuild:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -814,6 +832,7 @@ paths:
       parameters:
         - { name: dry_run, in: query, schema: { type: boolean, default: false }, description: "Reports what would change, and replaces nothing." }
         - { name: config, in: query, schema: { type: string, enum: [recorded, current] }, description: "Runs each input with the configuration that it had, or with the current one. Without it, an instance for which they differ fails with CONFIRMATION_REQUIRED." }
+        - { name: since, in: query, schema: { type: string }, description: "Starts from the state at this time: an instant, epoch milliseconds, or a duration before now such as 1h. Without it, from the last creation, reset or put." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RebuildSummary" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -830,6 +849,7 @@ paths:
       parameters:
         - { name: dry_run, in: query, schema: { type: boolean, default: false }, description: "Reports what would change, and replaces nothing." }
         - { name: config, in: query, schema: { type: string, enum: [recorded, current] }, description: "Runs each input with the configuration that it had, or with the current one. Without it, an instance for which they differ fails with CONFIRMATION_REQUIRED." }
+        - { name: since, in: query, schema: { type: string }, description: "Starts from the state at this time: an instant, epoch milliseconds, or a duration before now such as 1h. Without it, from the last creation, reset or put." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RebuiltInstance" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1455,6 +1475,38 @@ components:
         is_changed: { type: boolean }
         input_count: { type: integer, format: int64 }
         skipped_count: { type: integer, format: int64 }
+    Backtest:
+      type: object
+      required: [type, instance_count, skipped_instance_count, input_count, added_output_count, removed_output_count, unchanged_output_count, trap_count, recorded_trap_count, total_fuel, max_fuel, findings, omitted_finding_count]
+      properties:
+        type: { type: string }
+        instance_count: { type: integer, format: int64, description: "The instances that were tested to the end." }
+        skipped_instance_count: { type: integer, format: int64 }
+        input_count: { type: integer, format: int64 }
+        added_output_count: { type: integer, format: int64, description: "A changed output counts as added and as removed." }
+        removed_output_count: { type: integer, format: int64 }
+        unchanged_output_count: { type: integer, format: int64 }
+        trap_count: { type: integer, format: int64, description: "The callbacks in which the file traps." }
+        recorded_trap_count: { type: integer, format: int64 }
+        total_fuel: { type: integer, format: int64 }
+        max_fuel: { type: integer, format: int64 }
+        findings: { type: array, items: { $ref: "#/components/schemas/BacktestFinding" }, description: "The first 1 MiB." }
+        omitted_finding_count: { type: integer, format: int64 }
+    BacktestFinding:
+      type: object
+      required: [type, key]
+      properties:
+        type: { type: string, enum: [added, removed, trap, skipped] }
+        key: { type: string }
+        time_millis: { type: integer, format: int64 }
+        callback: { type: string }
+        destination_stream: { type: string, description: "Only a forwarded message has one." }
+        destination_key: { type: string }
+        payload_base64: { type: string, contentEncoding: base64 }
+        reason: { type: string }
+        input_base64: { type: string, contentEncoding: base64 }
+        code: { type: string }
+        detail: { type: string }
     RebuildSummary:
       type: object
       required: [rebuilt_count, changed_count, aborted_count, failed_count, changed_keys, failures]

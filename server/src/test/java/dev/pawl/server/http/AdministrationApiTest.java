@@ -132,6 +132,24 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
+  void onlyAnAdministratorBacktestsAFile() throws Exception {
+    Caller admin = createTenant("backtest");
+    Caller reader =
+        new Caller(1, createToken("backtest", "read").get("secret").asText(), admin.prefix());
+    String path = "/modules/echo/backtest";
+    String silent = "export function onMessage() {}";
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+
+    assertThat(admin.call("POST", path + "?since=1h", silent).body())
+        .contains("\"removed_output_count\":1", "\"type\":\"removed\",\"key\":\"k\"");
+    assertThat(admin.call("POST", "/modules/echo/rebuild?since=1h", "").body())
+        .contains("\"rebuilt_count\":1");
+    assertProblem(reader.call("POST", path + "?since=1h", silent), 403, "PERMISSION_DENIED");
+    assertProblem(admin.call("POST", path, silent), 400, "INVALID_ARGUMENT");
+    assertProblem(admin.call("POST", path + "?since=soon", silent), 400, "INVALID_ARGUMENT");
+  }
+
+  @Test
   void onlyAnAdministratorErasesAKey() throws Exception {
     Caller admin = createTenant("erasure");
     Caller consumer =

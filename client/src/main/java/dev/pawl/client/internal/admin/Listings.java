@@ -7,6 +7,7 @@ import dev.pawl.client.internal.transport.Futures;
 import dev.pawl.client.internal.transport.TextCodec;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.BacktestModule;
 import dev.pawl.protocol.PartitionRequest.DeadLetters;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.EvictionPage;
@@ -107,7 +108,7 @@ public final class Listings {
     RebuildPage page = new RebuildPage(List.of(), Bytes.EMPTY);
     while (page.results().isEmpty()) {
       page = Futures.await(client.call(partition, request.withPageToken(page.nextPageToken())));
-      requireConfigSupport(request.config(), page);
+      requireSupport(request, page);
     }
     if (page.results().get(0) instanceof NotRebuilt refusal) {
       throw refusal.failure().toException();
@@ -115,26 +116,21 @@ public final class Listings {
     return (Rebuilt) page.results().get(0);
   }
 
-  public void rebuildInstances(
-      ModuleId target,
-      String module,
-      boolean isDryRun,
-      RebuildConfig config,
-      Consumer<RebuildResult> action) {
+  public void rebuildInstances(RebuildInstances request, Consumer<RebuildResult> action) {
     forEachPage(
-        target.streamId(),
-        new RebuildInstances(
-                target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId(), config)
-            ::withPageToken,
-        page -> requireConfigSupport(config, page).nextPageToken(),
-        isDryRun ? null : "the rebuild stopped, and may have replaced some instances",
+        request.streamId(),
+        request::withPageToken,
+        page -> requireSupport(request, page).nextPageToken(),
+        request.isDryRun() ? null : "the rebuild stopped, and may have replaced some instances",
         page -> page.results().forEach(action));
   }
 
-  /** A partition's first page has no effect, so a node that ignores the choice rebuilds nothing. */
-  private static RebuildPage requireConfigSupport(RebuildConfig config, RebuildPage page) {
-    if (config == RebuildConfig.RECORDED && page.config() != config) {
+  /** A partition's first page has no effect, so a node that ignores a field rebuilds nothing. */
+  private static RebuildPage requireSupport(RebuildInstances request, RebuildPage page) {
+    if (request.config() == RebuildConfig.RECORDED && page.config() != request.config()) {
       throw RebuildConfig.createUnsupportedError();
+    } else if (page.sinceMillis() != request.sinceMillis()) {
+      throw BacktestModule.createUnsupportedError();
     }
     return page;
   }

@@ -80,7 +80,7 @@ public final class Environment {
   }
 
   /** Returns how far the wall clocks of all machines are ahead. */
-  long getCommonClockErrorMillis() {
+  public long getCommonClockErrorMillis() {
     return commonClockErrorMillis;
   }
 

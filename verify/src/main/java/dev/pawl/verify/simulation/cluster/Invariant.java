@@ -68,6 +68,8 @@ public enum Invariant {
   HISTORY_IS_RETAINED,
   /** A rebuild yields the state that its version computes from all of the instance's inputs. */
   REBUILD_MATCHES,
+  /** A backtest of the deployed binary and configuration finds no difference. */
+  BACKTEST_MATCHES,
   /** The leader and followers of a partition store the same instances, timers and source marks. */
   REPLICAS_AGREE,
   /** An open of a source fences its older epochs. */

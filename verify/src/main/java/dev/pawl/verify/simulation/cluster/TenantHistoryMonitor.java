@@ -63,7 +63,7 @@ public final class TenantHistoryMonitor {
   /** Returns 0 if the tenant has no event in {@code entry}. */
   private int hashEvents(int tenantId, LogEntry entry) {
     return moduleIdsByTenantId.getOrDefault(tenantId, Set.of()).stream()
-        .map(moduleId -> new HistoryParser(moduleId, _ -> true))
+        .map(moduleId -> new HistoryParser(/* streamId= */ 0, moduleId, _ -> true))
         .flatMap(parser -> parser.parseEntry(entry.index(), entry.payload(), true).stream())
         .mapToInt(TenantHistoryMonitor::hashEvent)
         .reduce(0, (left, right) -> 31 * left + right);
@@ -78,7 +78,8 @@ public final class TenantHistoryMonitor {
                   start.moduleVersion(),
                   start.timeMillis(),
                   Arrays.hashCode(start.state()),
-                  Arrays.hashCode(start.timers()));
+                  Arrays.hashCode(start.timers()),
+                  start.replaced() == null ? 0 : Arrays.hashCode(start.replaced().state()));
           case RecordedCallback(_, _, Invocation call, boolean isTrapped, byte[] effects) ->
               Objects.hash(
                   call.getCallback().ordinal(),

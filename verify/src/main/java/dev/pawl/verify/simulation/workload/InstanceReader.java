@@ -29,9 +29,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Reads, lists and replays instances, tries rebuilds, and records what it sees. */
+/** Reads, lists and replays instances, tries rebuilds and backtests, and records what it sees. */
 public final class InstanceReader {
   private static final long MAX_READ_INTERVAL_MILLIS = 120;
+  private static final long MAX_REWIND_MILLIS = 20_000;
   private static final int BURST_READ_COUNT = 12;
 
   private final Workload workload;
@@ -85,6 +86,7 @@ public final class InstanceReader {
       case 0 -> replayInstance(id);
       case 1 -> listInstances(id, Bytes.EMPTY, new HashMap<>(), environment.getNowNanos());
       case 2 -> checkDryRun(id);
+      case 3 -> new BacktestCall(workload, client, id).start();
       default -> getInstance(id, _ -> {}, () -> {});
     }
   }
@@ -95,7 +97,9 @@ public final class InstanceReader {
     Consumer<Rebuilt> checkResult =
         rebuilt -> {
           InstanceId rebuiltId = new InstanceId(id.streamId(), id.module(), rebuilt.before().key());
-          addStateRead(rebuiltId, startNanos, rebuilt.before().state());
+          if (rebuilt.before().generation() != 0) {
+            addStateRead(rebuiltId, startNanos, rebuilt.before().state());
+          }
           Invariant.REBUILD_MATCHES.require(
               !hasRunOnlyFirstBinary(id, rebuilt.after().moduleVersion()) || !rebuilt.isChanged(),
               "a rebuild of %s with the binary that ran its inputs differs: %s",
@@ -103,11 +107,16 @@ public final class InstanceReader {
               rebuilt);
         };
     String key = environment.drawBoolean(0.5) ? id.key() : null;
+    long sinceMillis =
+        environment.drawBoolean(0.5)
+            ? environment.getEpochMillis() - environment.drawLogUniform(1, MAX_REWIND_MILLIS)
+            : 0;
     new RebuildCall(
             workload.cluster, client, workload.topology.getPartition(id), checkResult, () -> {})
         .requestPages(
             new RebuildInstances(id.streamId(), id.module(), key, /* isDryRun= */ true)
-                .withConfig(RebuildConfig.RECORDED));
+                .withConfig(RebuildConfig.RECORDED)
+                .withSinceMillis(sinceMillis));
   }
 
   /** Returns whether {@code version} and all before it differ only in their configuration. */

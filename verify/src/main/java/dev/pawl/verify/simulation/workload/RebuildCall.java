@@ -38,7 +38,12 @@ public record RebuildCall(
   }
 
   private void checkFailure(RebuildInstances request, Failure failure) {
-    if (failure.code() != ErrorCode.GENERATION_MISMATCH) {
+    // A past state may have a layout on which the current version's on_upgrade traps.
+    boolean isFailedConversion =
+        request.sinceMillis() != 0
+            && failure.code() == ErrorCode.CALLBACK_TRAPPED
+            && failure.message().contains("instance's upgrade");
+    if (failure.code() != ErrorCode.GENERATION_MISMATCH && !isFailedConversion) {
       InstanceReader.isFinalReplayFailure(cluster, request, failure);
     }
   }

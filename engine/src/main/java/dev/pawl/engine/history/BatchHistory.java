@@ -20,29 +20,27 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events of some instances in log order, from each one's last creation, reset or put up to the
+ * The events of some instances in log order, from each one's start up to an entry, or to the
  * leader's newest record. After a {@link StartSearch} it reads the history forward, one chunk at a
  * time, so its memory does not grow with that history. Meanwhile it keeps the events of newly
  * proposed entries, the <em>tail</em>, which let it catch up without waiting for a read.
  */
-final class RebuildHistory {
+final class BatchHistory {
   /** Of a chunk's events, and of the tail's. */
   private static final int MAX_BUFFER_BYTES = 1 << 20;
 
   private record EntryEvents(LogPosition position, List<HistoryEvent> events) {}
 
-  private final int partitionId;
   private final Replica replica;
   private final LeaderLog log;
   private final WaitingWork waiting;
-  private final int tenantId;
+  private final HistoryScope scope;
   private final HistoryParser parser;
   private final Consumer<StartSearch> onSearchEnded;
   private final Map<String, Location> startsByKey = new HashMap<>();
@@ -53,6 +51,7 @@ final class RebuildHistory {
   private @Nullable StartSearch search;
   private @Nullable String damage;
   private boolean isWaiting;
+  private boolean hasTail = true;
   private long tailBytes;
   private long fetchedBytes;
 
@@ -60,26 +59,32 @@ final class RebuildHistory {
   private long nextIndex;
   private long tailIndex;
 
-  /** The caller must pass every entry that is proposed from now on to {@link #onProposed}. */
-  RebuildHistory(
-      int partitionId,
-      Replica replica,
-      LeaderLog log,
-      WaitingWork waiting,
-      int tenantId,
-      int moduleId,
-      SequencedSet<String> keys,
+  /**
+   * The caller must call {@link #endAt}, or pass every entry that is proposed from now on to {@link
+   * #onProposed}.
+   *
+   * @param search starts at the leader's last entry
+   */
+  BatchHistory(
+      HistoryServices services,
+      HistoryScope scope,
+      Set<String> keys,
+      StartSearch search,
       Consumer<StartSearch> onSearchEnded) {
+    replica = services.replica();
+    log = services.log();
+    waiting = services.waiting();
+    this.scope = scope;
+    this.search = search;
     this.onSearchEnded = onSearchEnded;
-    this.partitionId = partitionId;
-    this.replica = replica;
-    this.log = log;
-    this.waiting = waiting;
-    this.tenantId = tenantId;
-    parser = new HistoryParser(moduleId, new HashSet<>(keys)::contains);
-    log.propose();
+    parser = scope.createParser(new HashSet<>(keys)::contains);
     tailIndex = replica.getAppliedIndex() + 1;
-    search = new StartSearch(tenantId, moduleId, keys, tailIndex - 1);
+  }
+
+  /** Omits the events after the entry at {@code lastIndex}. */
+  void endAt(long lastIndex) {
+    hasTail = false;
+    tailIndex = lastIndex + 1;
   }
 
   /** Returns the next event, or null if it {@link #isWaiting} or has returned the newest. */
@@ -98,9 +103,9 @@ final class RebuildHistory {
         readyEvents.addAll(chunk.remove().events());
       } else if (nextIndex < tailIndex && !startsByKey.isEmpty()) {
         readChunk();
-      } else if (log.isEntryOpen()) {
+      } else if (hasTail && log.isEntryOpen()) {
         log.propose();
-      } else if (!takeTail()) {
+      } else if (!hasTail || !takeTail()) {
         break;
       }
     }
@@ -135,17 +140,19 @@ final class RebuildHistory {
       return Failure.of(
           ErrorCode.HISTORY_EXPIRED,
           "no reachable replica of partition %d has all of the instance's inputs"
-              .formatted(partitionId));
+              .formatted(scope.partitionId()));
     } else if (damage != null) {
+      return scope.describeDamage(damage);
+    } else if (scope.hasStartTime()) {
       return Failure.of(
-          ErrorCode.HISTORY_DAMAGED,
-          "the history on the leader of partition %d is damaged: %s"
-              .formatted(partitionId, damage));
+          ErrorCode.HISTORY_EXPIRED,
+          "the instance's oldest inputs in partition %d have expired meanwhile; choose a later time"
+              .formatted(scope.partitionId()));
     }
     return Failure.of(
         ErrorCode.HISTORY_EXPIRED,
-        "the history on the leader of partition %d does not reach back to the instance's creation, reset or put; history-hours and history-mib limit it, and a backup has none"
-            .formatted(partitionId));
+        "the history on the leader of partition %d does not reach back to the instance's creation, reset or put; history-hours and history-mib limit it, and a backup has none; start from a later state with --since"
+            .formatted(scope.partitionId()));
   }
 
   private boolean isNeeded(HistoryEvent event) {
@@ -159,6 +166,7 @@ final class RebuildHistory {
         replica,
         hasEnded -> {
           if (hasEnded) {
+            current.finish();
             startsByKey.putAll(current.getStartsByKey());
             damage = current.findDamage();
             search = null;
@@ -176,7 +184,7 @@ final class RebuildHistory {
 
   private void readChunk() {
     isWaiting = true;
-    ChunkReader reader = new ChunkReader(tenantId, parser, tailIndex - 1);
+    ChunkReader reader = new ChunkReader(scope.tenantId(), parser, tailIndex - 1);
     replica.readHistory(
         nextIndex,
         reader,
@@ -294,10 +302,10 @@ final class RebuildHistory {
         entries.add(new EntryEvents(new LogPosition(entry.term(), entry.index()), events));
         eventBytes += HistoryEvent.sumSizeBytes(events);
       }
-      readBytes += StartSearch.ENTRY_OVERHEAD_BYTES + entry.payload().length;
+      readBytes += BackwardScan.ENTRY_OVERHEAD_BYTES + entry.payload().length;
       return entry.index() < lastIndex
           && eventBytes < MAX_BUFFER_BYTES
-          && readBytes < StartSearch.MAX_READ_BYTES;
+          && readBytes < BackwardScan.MAX_READ_BYTES;
     }
 
     @Override

@@ -1,0 +1,95 @@
+package dev.pawl.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class BacktestCommandTest extends ClientCommandsTestBase {
+  private static final String COUNTER =
+      """
+      export function onMessage(message, context) {
+        context.state.count = (context.state.count ?? 0) + STEP;
+        context.emit(context.key + ":" + context.state.count);
+      }
+      """;
+
+  private String writeCounter(int step) throws IOException {
+    return writeFile("counter" + step + ".js", COUNTER.replace("STEP", "" + step)).toString();
+  }
+
+  @Test
+  void backtestNamesEveryOutputOfAFileThatTraps() throws IOException {
+    sendCsv(0, 100).assertSuccess();
+    String deployed = directory.resolve("appender.wat").toString();
+    String trapping =
+        writeFile(
+                "traps.wat",
+                "(module (memory (export \"memory\") 1) (func (export \"on_message\") unreachable))")
+            .toString();
+
+    assertThat(run("module", "backtest", module, deployed, "--since", "1h").out())
+        .startsWith(
+            "Tested 37 instances on 100 inputs, and skipped 0. Outputs: 0 added, 0 removed, 100 unchanged.");
+    List<JsonNode> rows =
+        run("module", "backtest", module, trapping, "--since", "1h", "--json").parseRows();
+
+    assertThat(rows)
+        .filteredOn(row -> row.get("type").asText().equals("removed"))
+        .map(row -> decodeField(row, "payload_base64"))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 100)
+                .mapToObj(row -> "{\"id\":\"bus-%d\",\"row\":\"%d\"}".formatted(row % 37, row))
+                .toList());
+    assertThat(
+            List.of(
+                "instance_count",
+                "skipped_instance_count",
+                "added_output_count",
+                "removed_output_count",
+                "trap_count"))
+        .map(name -> rows.getLast().get(name).asInt())
+        .containsExactly(37, 0, 0, 100, 100);
+    assertThat(run("dead-letter", "list", stream, "--json").parseRows()).isEmpty();
+  }
+
+  @Test
+  void backtestRefusesAnInvalidFileOrTime() throws IOException {
+    String invalid = writeFile("invalid.js", "export function onMessage( {").toString();
+
+    run("module", "backtest", module, invalid, "--since", "1h").assertFailure("INVALID_MODULE");
+    run("module", "backtest", stream + "/other", invalid, "--since", "1h")
+        .assertFailure("NOT_FOUND");
+    for (String time : List.of("yesterday", "2999-01-01T00:00:00Z", "-1h")) {
+      assertThat(run("module", "backtest", module, invalid, "--since=" + time).err())
+          .contains("'" + time + "' is");
+    }
+  }
+
+  @Test
+  void rebuildSinceRepairsABadDeploy() throws IOException {
+    String counter = stream + "/counter";
+    run("module", "deploy", counter, writeCounter(1)).assertSuccess();
+    sendPayloads("truck", "1", "2");
+    run("module", "deploy", counter, writeCounter(100)).assertSuccess();
+    sendPayloads("truck", "3");
+    run("module", "deploy", counter, writeCounter(10)).assertSuccess();
+    JsonNode steps =
+        run("instance", "replay", counter, "truck", "--json").parseRecord().get("steps");
+    String since = steps.get(2).get("time_millis").asText();
+
+    assertThat(run("module", "backtest", counter, writeCounter(10), "--since", since).out())
+        .contains("removed truck (message at ", "truck:102", "added   truck", "truck:12");
+    run("instance", "rebuild", counter, "--all", "--since", since).assertSuccess();
+
+    assertThat(
+            decodeField(
+                run("instance", "get", counter, "truck", "--json").parseRecord(), "state_base64"))
+        .isEqualTo("{\"count\":12}");
+  }
+}

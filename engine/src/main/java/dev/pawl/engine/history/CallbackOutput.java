@@ -1,0 +1,39 @@
+package dev.pawl.engine.history;
+
+import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.EffectCursor;
+import dev.pawl.protocol.wire.WireReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An output or a forwarded message, which equals another with the same content.
+ *
+ * @param destinationKey null for an output
+ */
+record CallbackOutput(
+    ByteBuffer payload, int destinationStreamId, @Nullable String destinationKey) {
+  /** {@code effects} are those of a checkpoint, or empty. */
+  static List<CallbackOutput> listOutputs(byte[] effects) {
+    List<CallbackOutput> outputs = new ArrayList<>();
+    if (effects.length == 0) {
+      return outputs;
+    }
+    WireReader reader = new WireReader(effects);
+    Delta.skip(reader);
+    Delta.skip(reader);
+    for (EffectCursor effect = new EffectCursor().open(reader); effect.advance(); ) {
+      boolean isSend = effect.getType() == EffectCursor.Type.SEND;
+      if (effect.getType() != EffectCursor.Type.TRAP) {
+        outputs.add(
+            new CallbackOutput(
+                ByteBuffer.wrap(effect.copyPayload()),
+                isSend ? effect.getRoute().streamId() : 0,
+                isSend ? effect.getKey().decodeText() : null));
+      }
+    }
+    return outputs;
+  }
+}
