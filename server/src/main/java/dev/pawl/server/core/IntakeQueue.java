@@ -67,6 +67,8 @@ final class IntakeQueue {
     long nowNanos = clock.getMonotonicNanos();
     if (Frames.getType(frame) == Frames.SEND) {
       tick.onBatchArrived(frame.length, nowNanos);
+    } else if (Frames.getType(frame) == Frames.CALL) {
+      tick.onCallArrived(nowNanos);
     } else if (hasForwardedMessages(session, frame)
         && !forwardedPool.tryAcquire(Frames.getGroupId(frame), frame.length)) {
       return; // They stay in their outboxes until they are acknowledged.

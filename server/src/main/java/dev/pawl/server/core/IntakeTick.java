@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>The interval is 0 unless waiting pays, which takes both enough bytes and frequent arrivals. So
  * a client that awaits each answer, whose arrivals a tick would slow, keeps it short. It also uses
  * only the time that commits leave: it shrinks while more than 1% of the batches are late. A load
- * that the tick does not slow gets it at lower rates; see {@link OpenLoopDetector}.
+ * that the tick does not slow gets it at lower rates; see {@link OpenLoopDetector}. Calls alone get
+ * a shorter one; see {@link CallTick}.
  */
 final class IntakeTick {
 
@@ -49,6 +50,7 @@ final class IntakeTick {
   private final TickConfig config;
   private final double phase;
   private final OpenLoopDetector detector;
+  private final CallTick callTick;
   private final AtomicLong burstStartNanos;
   private final LongAdder burstBytes = new LongAdder();
   private double bytesPerSecond;
@@ -60,6 +62,7 @@ final class IntakeTick {
     phase = (nodeId - 1) * PHASE_STEP % 1;
     this.config = config;
     detector = new OpenLoopDetector(nowNanos);
+    callTick = new CallTick(nowNanos);
     burstStartNanos = new AtomicLong(nowNanos);
   }
 
@@ -72,6 +75,10 @@ final class IntakeTick {
     burstBytes.add(sizeBytes);
   }
 
+  void onCallArrived(long nowNanos) {
+    callTick.onCallArrived(nowNanos);
+  }
+
   /** Takes the time from the arrival of a sampled batch to its answer. */
   synchronized void onBatchAnswered(long latencyNanos) {
     double step = latencyNanos > LATE_NANOS ? -SCALE_STEP : SCALE_STEP * LATE_FRACTION;
@@ -80,8 +87,9 @@ final class IntakeTick {
 
   /** Returns the first tick after {@code nowNanos}, or that time itself while the interval is 0. */
   long getNextTickNanos(long nowNanos) {
-    // Only batches update the interval, and reads must not wait once those have ended.
-    long interval = nowNanos - burstStartNanos.get() > IDLE_NANOS ? 0 : intervalNanos;
+    // Only batches update their interval, and reads must not wait once those have ended.
+    long batchInterval = nowNanos - burstStartNanos.get() > IDLE_NANOS ? 0 : intervalNanos;
+    long interval = Math.max(batchInterval, callTick.getIntervalNanos(nowNanos));
     long shiftedNanos = nowNanos + (long) (phase * interval);
     return interval == 0 ? nowNanos : nowNanos + interval - Math.floorMod(shiftedNanos, interval);
   }

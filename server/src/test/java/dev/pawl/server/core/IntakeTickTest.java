@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,19 +55,66 @@ class IntakeTickTest {
     assertThat(runOpenLoop(1_000, SECOND)).isGreaterThan(8.0 * MILLISECOND);
   }
 
-  /** Returns the mean wait for a tick, in nanoseconds. */
+  @Test
+  void frequentCallsShareAShortTickUntilTheyEnd() {
+    runCalls(3_000, 1, 3 * SECOND);
+    assertThat(runCalls(3_000, 1, 60 * SECOND))
+        .isBetween(0.45 * CallTick.INTERVAL_NANOS, 0.55 * CallTick.INTERVAL_NANOS);
+
+    nowNanos += SECOND;
+    assertThat(addCall()).isZero();
+  }
+
+  @Test
+  void rareCallsAndTheBurstsOfConsumersNeverWait() {
+    assertThat(runCalls(500, 1, 60 * SECOND)).isZero();
+    assertThat(runCalls(250, 20, 60 * SECOND)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 16})
+  void callersThatAwaitEachAnswerKeepTheirRate(int clientCount) {
+    long durationNanos = 120 * SECOND;
+
+    assertThat(runClosedLoop(clientCount, durationNanos, this::addCall, MILLISECOND))
+        .isGreaterThan(0.95 * clientCount * durationNanos / MILLISECOND);
+  }
+
+  /** Returns the mean wait of a burst's last call, in nanoseconds. */
+  private double runCalls(int burstsPerSecond, int callsPerBurst, long durationNanos) {
+    return runOpenLoop(
+        burstsPerSecond,
+        durationNanos,
+        () -> LongStream.generate(this::addCall).limit(callsPerBurst).max().orElseThrow());
+  }
+
+  private long addCall() {
+    tick.onCallArrived(nowNanos);
+    return tick.getNextTickNanos(nowNanos) - nowNanos;
+  }
+
   private double runOpenLoop(int batchesPerSecond, long durationNanos) {
+    return runOpenLoop(batchesPerSecond, durationNanos, this::addBatch);
+  }
+
+  /** Returns the mean wait for a tick, in nanoseconds. */
+  private double runOpenLoop(int batchesPerSecond, long durationNanos, LongSupplier addArrival) {
     long waitNanos = 0;
     int batchCount = 0;
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; batchCount++) {
       nowNanos += (long) (random.nextExponential() * SECOND / batchesPerSecond);
-      waitNanos += addBatch();
+      waitNanos += addArrival.getAsLong();
     }
     return (double) waitNanos / batchCount;
   }
 
-  /** Returns the number of batches. */
   private double runClosedLoop(int clientCount, long durationNanos) {
+    return runClosedLoop(clientCount, durationNanos, this::addBatch, COMMIT_NANOS);
+  }
+
+  /** Returns the number of arrivals. */
+  private double runClosedLoop(
+      int clientCount, long durationNanos, LongSupplier addArrival, long answerNanos) {
     Queue<Long> arrivalNanos = new PriorityQueue<>();
     for (int client = 0; client < clientCount; client++) {
       arrivalNanos.add(nowNanos);
@@ -74,7 +123,9 @@ class IntakeTickTest {
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; batchCount++) {
       nowNanos = arrivalNanos.remove();
       arrivalNanos.add(
-          nowNanos + addBatch() + random.nextLong(COMMIT_NANOS / 2, 3 * COMMIT_NANOS / 2));
+          nowNanos
+              + addArrival.getAsLong()
+              + random.nextLong(answerNanos / 2, 3 * answerNanos / 2));
     }
     return batchCount;
   }
