@@ -110,6 +110,30 @@ class PipelinedWalTest {
   }
 
   @Test
+  void framesDoNotOverlapWhileAFlushIsOverdue() {
+    createNode(1);
+    submitFrames(1, 400);
+    node.runFor(IDLE_DURATION);
+    assertThat(countOverlappingSyncs()).isEqualTo(1);
+
+    node.getLog(1).release(entries.size());
+    node.runFor(Duration.ofSeconds(2));
+    assertThat(countOverlappingSyncs()).isGreaterThan(1);
+  }
+
+  /** Returns how many of 4 frames are confirmed within the time of one and a half syncs. */
+  private int countOverlappingSyncs() {
+    int startCount = confirmedCount;
+    node.getDisk().setExtraLatencyNanos(Duration.ofMillis(50).toNanos());
+    submitFrames(1, 4);
+    node.runFor(Duration.ofMillis(75));
+    int overlappingCount = confirmedCount - startCount;
+    node.getDisk().setExtraLatencyNanos(0);
+    node.runFor(IDLE_DURATION);
+    return overlappingCount;
+  }
+
+  @Test
   void commitInANewSegmentTakesOneSync() {
     createNode(1);
     node.getDisk().setExtraLatencyNanos(Duration.ofMillis(20).toNanos());

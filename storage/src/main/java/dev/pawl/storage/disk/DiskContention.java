@@ -5,7 +5,8 @@ import java.time.Duration;
 
 /**
  * Tells background writers to slow down while the WAL's commits take longer than usual. The usual
- * latency adapts, so a disk that stays slow does not starve flushes. Thread-safe.
+ * latency adapts, so a disk that stays slow does not starve flushes. While they are overdue, the
+ * WAL yields instead. Thread-safe. See journal/saturated-disk.md.
  */
 public final class DiskContention {
   private static final Duration MIN_HIGH_LATENCY = Duration.ofMillis(5);
@@ -19,6 +20,7 @@ public final class DiskContention {
   private double recentNanos;
   private double usualNanos;
   private long lastSampleNanos;
+  private volatile boolean isFlushOverdue;
 
   public DiskContention(Clock clock) {
     this.clock = clock;
@@ -28,6 +30,15 @@ public final class DiskContention {
     recentNanos += ((double) latencyNanos - recentNanos) / RECENT_COMMIT_COUNT;
     usualNanos += ((double) latencyNanos - usualNanos) / USUAL_COMMIT_COUNT;
     lastSampleNanos = clock.getMonotonicNanos();
+  }
+
+  /** Records whether the log has outgrown its window, because flushes are late. */
+  public void setFlushOverdue(boolean isOverdue) {
+    isFlushOverdue = isOverdue;
+  }
+
+  public boolean isFlushOverdue() {
+    return isFlushOverdue;
   }
 
   /** Returns how long to pause after a background write that took {@code writeDuration}. */

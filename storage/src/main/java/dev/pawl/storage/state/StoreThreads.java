@@ -63,9 +63,13 @@ final class StoreThreads implements AutoCloseable {
 
   /**
    * Leaves the disk to the WAL for as long as a write used it, unless other writes are queued.
-   * While the WAL is slow, it pauses in any case, and for longer.
+   * While the WAL is slow, it pauses in any case, and for longer. An overdue flush never pauses.
    */
   void yieldDisk(Duration writeDuration) {
+    if (contention.isFlushOverdue()) {
+      checkNotClosed();
+      return;
+    }
     boolean hasBacklog =
         getPool(Pool.WRITE).hasQueuedTasks() || getPool(Pool.MERGE).hasQueuedTasks();
     Duration minPause =

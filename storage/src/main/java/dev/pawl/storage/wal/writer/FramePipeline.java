@@ -81,7 +81,8 @@ final class FramePipeline implements AutoCloseable {
    * overlap only while the disk's bandwidth is the limit.
    */
   void submit(Frame frame) throws IOException {
-    awaitInFlightCount(MAX_IN_FLIGHT_COUNT - 1);
+    // A saturated disk divides its bandwidth in proportion to the bytes in flight.
+    awaitInFlightCount(contention.isFlushOverdue() ? 0 : MAX_IN_FLIGHT_COUNT - 1);
     Write write = new Write(clock.getMonotonicNanos(), frame.buffer);
     synchronized (this) {
       unconfirmedWrites.add(write);

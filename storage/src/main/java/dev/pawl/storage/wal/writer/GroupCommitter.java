@@ -3,6 +3,7 @@ package dev.pawl.storage.wal.writer;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.DiskContention;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.wal.segments.BackdateMarkers;
@@ -59,6 +60,7 @@ public final class GroupCommitter {
   private final OwnerUsage ownerUsage;
   private final CommitPacer pacer;
   private final Threads threads;
+  private final DiskContention contention;
   private final Duration maxSegmentSpan;
   private final AtomicLong backdateMillis = new AtomicLong(NEVER);
   private final long recoveredWriteMillis;
@@ -100,6 +102,7 @@ public final class GroupCommitter {
     windowAdvanceNanos = segmentStartNanos;
     pacer = new CommitPacer(segmentStartNanos);
     threads = context.threads();
+    contention = context.contention();
   }
 
   /** Queues a batch from any thread, and takes ownership of {@code records}. */
@@ -266,10 +269,13 @@ public final class GroupCommitter {
     windowAdvanceNanos = clock.getMonotonicNanos();
     index.setStoreSequence(storeSequence);
     long firstIntact = Math.min(segments.getLastDamagedNumber() + 1, writer.getSegmentNumber());
-    return window.advance(
-        Math.max(reclaimer.getForcedLogStart(), firstIntact),
-        Math.max(reclaimer.getSpaceLogStart(), firstIntact),
-        reclaimer.getOverdueLogStart());
+    boolean hasAdvanced =
+        window.advance(
+            Math.max(reclaimer.getForcedLogStart(), firstIntact),
+            Math.max(reclaimer.getSpaceLogStart(), firstIntact),
+            reclaimer.getOverdueLogStart());
+    contention.setFlushOverdue(window.isFlushOverdue());
+    return hasAdvanced;
   }
 
   /** The segments before the checkpoint's log start become history once it is durable. */
