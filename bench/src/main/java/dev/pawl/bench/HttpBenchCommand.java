@@ -48,6 +48,9 @@ final class HttpBenchCommand implements Callable<Integer> {
       description = "Messages per second (default: as many as the connections can send).")
   private long rate = HttpBenchmark.UNLIMITED_RATE;
 
+  @Option(names = "--tls", description = "Uses TLS for the HTTP API and between the nodes.")
+  private boolean usesTls;
+
   @Option(names = "--sequences", description = "Gives each message a sequence.")
   private boolean usesSequences;
 
@@ -144,7 +147,8 @@ final class HttpBenchCommand implements Callable<Integer> {
     }
     LocalClusterSpec clusterSpec = temporaryClusterOptions.createSpec(commandLine);
     commandLine.getErr().println("starting " + clusterSpec.nodeCount() + " nodes; seed " + seed);
-    try (LocalCluster cluster = LocalCluster.startTemporary(clusterSpec);
+    try (LocalCluster cluster =
+            LocalCluster.startTemporary(usesTls ? clusterSpec.withTls() : clusterSpec);
         var benchmark = new HttpBenchmark(options, commandLine.getErr()::println)) {
       HttpBenchmark.Result result = benchmark.run(cluster);
       commandLine

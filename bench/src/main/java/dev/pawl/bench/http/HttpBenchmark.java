@@ -288,13 +288,12 @@ public final class HttpBenchmark implements AutoCloseable {
       LocalCluster cluster,
       Workload workload,
       List<SendHistory> histories,
-      HttpSender.Targets targets) {
+      HttpSender.Targets targets)
+      throws IOException {
     List<Integer> nodeIds = cluster.getNodeIds();
     int clientCount = Math.min(histories.size(), CLIENTS_PER_NODE * nodeIds.size());
     for (int index = 0; index < clientCount; index++) {
-      clients.add(
-          new HttpNodeClient(
-              cluster.getConfig(nodeIds.get(index % nodeIds.size())).findHttpUrl().orElseThrow()));
+      clients.add(new HttpNodeClient(cluster.getConfig(nodeIds.get(index % nodeIds.size()))));
     }
     for (SendHistory history : histories) {
       senders.add(

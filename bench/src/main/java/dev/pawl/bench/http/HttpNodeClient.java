@@ -10,6 +10,9 @@ import dev.pawl.bench.run.ResultFormat;
 import dev.pawl.bench.run.Tenants;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.frames.NodeTrustManager;
+import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.config.TlsFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
@@ -58,9 +62,6 @@ final class HttpNodeClient implements AutoCloseable {
           .readerFor(Event.class)
           .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
-
   /** A path, and the token for it. */
   record Endpoint(String path, String token) {
     static Endpoint ofStream(String tenant, String token) {
@@ -68,10 +69,22 @@ final class HttpNodeClient implements AutoCloseable {
     }
   }
 
+  private final HttpClient client;
   private final String nodeUrl;
 
-  HttpNodeClient(String nodeUrl) {
-    this.nodeUrl = nodeUrl;
+  HttpNodeClient(NodeConfig node) throws IOException {
+    nodeUrl = node.findHttpUrl().orElseThrow();
+    HttpClient.Builder builder =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
+    TlsFiles tls = node.tls();
+    if (tls != null) {
+      try {
+        builder.sslContext(NodeTrustManager.createContext(tls.caCertificate()));
+      } catch (GeneralSecurityException e) {
+        throw new IOException("cannot load CA certificate " + tls.caCertificate(), e);
+      }
+    }
+    client = builder.build();
   }
 
   static HttpNodeClient chooseAny(List<HttpNodeClient> clients) {

@@ -86,7 +86,7 @@ public final class ReadBenchmark {
             key -> admin.getInstance(tenant, Tenants.STREAM, module, key).state(), client, cluster);
       }
       for (int nodeId : cluster.getNodeIds()) {
-        httpClients.add(new HttpNodeClient(cluster.getConfig(nodeId).findHttpUrl().orElseThrow()));
+        httpClients.add(new HttpNodeClient(cluster.getConfig(nodeId)));
       }
       var endpoint =
           HttpNodeClient.Endpoint.ofStream(

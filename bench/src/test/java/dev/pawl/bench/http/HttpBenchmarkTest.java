@@ -15,9 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HttpBenchmarkTest {
   @ParameterizedTest
   @CsvSource({
-    "ZIPF,  20, 0,    true,  false, false",
-    "FLEET, 20, 2000, false, true,  false",
-    "FLEET, 1,  0,    false, false, true"
+    "ZIPF,  20, 0,    true,  false, false, true",
+    "FLEET, 20, 2000, false, true,  false, false",
+    "FLEET, 1,  0,    false, false, true,  false"
   })
   void statesAndOutputsMatchTheModel(
       WorkloadKind workload,
@@ -25,7 +25,8 @@ class HttpBenchmarkTest {
       long rate,
       boolean usesIdempotencyKeys,
       boolean usesSequences,
-      boolean usesTenantTokens)
+      boolean usesTenantTokens,
+      boolean usesTls)
       throws Exception {
     boolean emitsAlways = workload == WorkloadKind.ZIPF;
     var options =
@@ -44,9 +45,8 @@ class HttpBenchmarkTest {
             usesTenantTokens,
             Duration.ofMillis(usesSequences ? 500 : 0),
             Duration.ofSeconds(1));
-    try (var cluster =
-            LocalCluster.startTemporary(
-                LocalClusterSpec.ofNodes(1).withPartitionCount(4).withSmallFootprint());
+    LocalClusterSpec spec = LocalClusterSpec.ofNodes(1).withPartitionCount(4).withSmallFootprint();
+    try (var cluster = LocalCluster.startTemporary(usesTls ? spec.withTls() : spec);
         var benchmark = new HttpBenchmark(options, _ -> {})) {
       HttpBenchmark.Result result = benchmark.run(cluster);
       Verification verification = result.verification();

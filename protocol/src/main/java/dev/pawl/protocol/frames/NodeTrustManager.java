@@ -12,7 +12,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -41,6 +43,14 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
         TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     factory.init(trusted);
     return new NodeTrustManager((X509ExtendedTrustManager) factory.getTrustManagers()[0]);
+  }
+
+  /** Returns a client's context that trusts the certificates in a PEM file. */
+  public static SSLContext createContext(Path caCertificate)
+      throws IOException, GeneralSecurityException {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {read(caCertificate)}, null);
+    return context;
   }
 
   /** Returns the certificates in a PEM file, or throws if it has none. */

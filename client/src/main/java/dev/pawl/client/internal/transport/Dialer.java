@@ -12,7 +12,6 @@ import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves addresses, and secures sockets with TLS if there is a CA certificate. Thread-safe. */
@@ -63,9 +62,7 @@ public final class Dialer {
 
   private static SSLContext createTlsContext(Path caCertificate) {
     try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, new TrustManager[] {NodeTrustManager.read(caCertificate)}, null);
-      return context;
+      return NodeTrustManager.createContext(caCertificate);
     } catch (IOException | GeneralSecurityException e) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "cannot load CA certificate " + caCertificate + ": " + e);
