@@ -39,3 +39,8 @@ While the log exceeds its window by a sixteenth, the WAL now has one frame in fl
 The emulation has no penalty for new blocks, so it shows only the price: flushes are paid when they are due.
 
 We also tried the same rule for late extracts. `fleet`'s WAL then grew by 26 MB/s instead of 110, but its rate fell from about 400,000/s to 240,000. Late extracts cost only free space, so they stay deferred.
+
+## A test that this moved
+
+Seed 47 of `CrashConsistencyTest` then hung. Its node had stopped while the disk had 9 KB free, and nothing ever freed it. The next boot began a relocation, which waited for space like any write, with a read of history behind it.
+The test now ends that shortage as it does any other. Relocations were not made to wait for room, because one that fits may be what frees the volume.

@@ -171,7 +171,14 @@ class CrashConsistencyTest {
       writeBatch(groupId, model);
     } else {
       node.getDisk().setFreeBytes(choice == 18 ? random.nextInt(100_000) : 1L << 30);
-      node.runFor(Duration.ofMillis(random.nextInt(300)));
+      Duration duration = Duration.ofMillis(random.nextInt(300));
+      try {
+        node.runFor(duration);
+      } catch (SimulatedNode.StoppedException stop) {
+        // The next boot starts on the full disk, where a relocation waits for space like any write.
+        node.schedule(duration.toNanos(), () -> node.getDisk().setFull(false));
+        throw stop;
+      }
       node.getDisk().setFull(false);
     }
     node.runFor(Duration.ofNanos(random.nextLong(1L << random.nextInt(16, 25))));
