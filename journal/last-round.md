@@ -94,7 +94,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [omitted-inputs](omitted-inputs.md) | fixed in 0.3.0 | `OmittedInputsCopyTest` |
 | [forwarded-silence](pipeline-holds.md) | fixed | `SilenceAlertPropertyTest.onlyTheSilentKeyAlertsInLaterStages`, `TimeTest.forwardedMessageThatWaitsAtAnInstanceQuotaRaisesNoSilenceAlert` |
 | [fixes11/03](bugs/fixes11-03.md) | [fixed in 0.3.0](refusals-hold-timers.md) | `TimeTest.restartDoesNotConsumeTheHoldOfAStream`, `SilenceAlertPropertyTest` |
-| [heap-division](bugs/D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
+| [heap-division](bugs/D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInTheSmallestHeap` (fails) |
 | [history11/01](bugs/history11-01.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `HistoryCopyWaitTest.partitionResumesIfANodeRestartsSoonAfterTheNewNodeDied` |
 | [history11/02](bugs/history11-02.md) | fixed in 0.3.0, see [complete replicas](complete-replicas.md) | `CompleteHistoryTest.replacedDiskThatItsLeaderNeedsToCommitGetsEveryInput` |
 | [history/04](bugs/history-04.md) | fixed in 0.3.0 for processes, see [proven restarts](proven-restarts.md); a reboot still waits | `AvailabilityTest.catalogOfSixProcessesThatWereStoppedSlowlyResumesWithoutAny`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast` (fails) |
@@ -135,7 +135,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [W2](bugs/D4.md) | no bug: outside the failure model | `RestartLimitsTest.twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss`, `RestartLimitsTest.twoOldDisksAndAnEmptyOneContinueFromTheOldDisks` |
 | [W3](bugs/D4.md) | no bug: outside the failure model | `RestartLimitsTest.plainOverrideContinuesFromIntactDisks`, `RestartLimitsTest.plainOverrideContinuesFromACopyOfADiskThatIsTooRecentForItsMarks` |
 | [X6](bugs/X6.md) | not reached | `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne` (fails) (slower, not starved; [measured](isolation-latency.md), with no single cause) |
-| [uncharged-loops](memory-accounts.md#uncharged-heap-of-many-loops) | not reached | `SoakTest.accountsCoverTheHeapOfNodesWithManyLoops` (fails in some runs) |
+| [uncharged-loops](memory-accounts.md#uncharged-heap-of-many-loops) | fixed | `SoakTest.accountsCoverTheHeapOfNodesWithManyLoops` |
 | [stream-starts](isolation-latency.md) | not reached | `StartPacerTest` and `PacedStartsTest` cover the pacing. The limit of 250 ms depends on timing, and has no test |
 | [admin3/01](bugs/admin3-01.md) | fixed | `OutputConsumerTest.unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn` |
 | [admin3/02](bugs/admin3-02.md) | fixed | `SendFilesTest.lineWithASequenceDoesNotOvertakeOneWithout` |

@@ -33,7 +33,7 @@ through a pause and a restart. Nodes and load shared four CPUs of a loaded machi
 
 **What remains.**
 
-- The budgets fit only from 1,024 + 768 × `loop-count` MiB. The largest message takes 288 MiB on a leader and a follower, and each loop two guests' memories, which a heap of 170 MiB cannot hold by any accounting. That needs a limit on modules per stream that follows the heap.
+- The budgets fit only from [320 × `loop-count`](#small-nodes) MiB.
 - Memory off the heap is in no account. The soak only compares the resident size with `memory-mib`.
 - Tokens, frames that wait for a peer's socket, and the batches of the HTTP gateway's producer have bounds, but no account.
 
@@ -60,5 +60,51 @@ The cache now takes the catalog's arrays. The highest uncharged sample of that l
 ## Uncharged heap of many loops
 
 `SoakTest` failed in two of two full runs on a 32-core machine, with 55 to 67 MiB uncharged against a margin of 48, and passed in four of four runs that saw six processors. Its nodes took their `core-count` from the host.
-The account of executions showed the difference: 273 to 298 MiB, which is two guests' memories on each of nine loops, against 32 to 37 MiB. The objects that are uncharged have not been identified.
-The test now runs with `core-count=2` and with 10. The bug is open as uncharged-loops, an expected failure of the second run. `verify soak` keeps the host's default, so it still checks many loops on such a machine.
+The account of executions showed the difference: 273 to 298 MiB, which is two guests' memories on each of nine loops, against 32 to 37 MiB.
+
+Heap dumps, summed by the shortest path from a root, identified the rest. The first three rows are from one node with nine loops; the others came from new loads and from reading what a module refers to.
+
+| Uncharged | Measured | Fix |
+|---|---|---|
+| Each execution's buffer for outputs, which keeps its largest size | 14 MiB | Charged to `executions` |
+| The marks of a guest's blocks, and the checkpoints' buffers | 4 MiB | The same |
+| The batches of flushes, one or two per loop | 12 MiB | The account `flushes` |
+| A loaded module's configuration, since blobs took it out of the catalog | 1 MiB each; the default quota allows 64 per tenant | Charged to the module cache. `MANY_CONFIGURATIONS` drives it |
+| The whole binary of a module that has a name section | Up to 6 MiB each | Only the names are kept, and charged |
+| The scrubber's read of the largest entry, which it held while it waited 16 s for its rate, and then kept as its buffer | 32 MiB, in `HeapAccountingTest`, half a minute after `MANY_MODULES` | It waits before the next read, and releases a large buffer |
+
+The first guess was the loader's threads, whose number follows the cores. They were in no dump, but had no bound either:
+
+| Compilation | Before | Now |
+|---|---|---|
+| The load of a deployed binary | A binary of 6 MiB may compile to 96 MiB, which was built three times over before the pool refused it | It stops at half of the pool, and holds at most 2.5 times its result |
+| To machine code | Up to eight at a time, of 70 MiB each | One per 2 GiB of heap, like loads |
+
+Both are in the account `compilations`. A task is charged what its thread has allocated since it began, up to its bound, so no compiler has to estimate anything. A fixed charge would have hidden other leaks from `HeapCheck` whenever a task ran.
+
+## Small nodes
+
+The budgets of a node of 1024 MiB with four loops took 153% of its heap. The largest item was the message of 16 modules, with 288 MiB.
+
+| Option | Verdict |
+|---|---|
+| Fewer loops on a small node | `loop-count` must be the same on all nodes, so an upgraded node could not join |
+| Fewer modules per stream | Refuses streams whose modules emit nothing, which is most |
+| Refuse a message once its modules have emitted more than the node can hold | Chosen. It has no effect and is no trap, so replays do not depend on it |
+
+What that leaves is the pinned memory, and the pools of modules, marks and HTTP connections are now at most fractions of it. Their sum may exceed it, so the module cache, which is the only one that can evict, shrinks while it is short.
+
+| `memory-mib`, loops | Heap | Budgets | Pinned | Outputs of a message |
+|---|---|---|---|---|
+| 256, 2 | 170 | 339 | 80 | 2 |
+| 512, 2 | 341 | 367 | 80 | 2 |
+| 640, 2 | 426 | 405 | 100 | 2 |
+| 1024, 2 | 682 | 648 | 241 | 7 |
+| 1024, 4 | 682 | 648 | 153 | 2 |
+| 2560, 2 | 1,706 | 1,621 | 493 | 32 |
+| 4096, 4 | 2,730 | 2,594 | 1,008 | 32 |
+
+All are MiB. The documented minimum fell from 1,024 + 768 × `loop-count` to 320 × `loop-count`. The price is that a node below the old minimum has less pinned memory than the half of its heap that it was allowed while it was overcommitted.
+
+**256 MiB does not fit.** Its heap has 170 MiB. Two guests' memories (48), the largest client request at each stage (96) and the longest replay (40) are limits that programs and recorded history rely on, and they alone exceed it.
+Release 0.2.0 documents that size, so such a node still starts, and heap-division stays open for it.

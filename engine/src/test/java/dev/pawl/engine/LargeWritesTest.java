@@ -2,11 +2,14 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.storage.WriteBatch;
 import java.lang.reflect.Field;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LargeWritesTest {
@@ -44,6 +47,26 @@ class LargeWritesTest {
         .isBetween(
             Limits.MAX_MODULES_PER_STREAM * Limits.MAX_OUTPUT_BYTES_PER_CALLBACK,
             WAL_ENTRY_LIMIT_BYTES);
+  }
+
+  @Test
+  void messageWhoseOutputsExceedASmallNodesLimitIsRefusedWithoutEffect() {
+    NodeMemory.Capacities capacities =
+        new NodeMemory.Capacities(1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 1, 4 << 20);
+    PartitionFixture fixture =
+        new PartitionFixture(
+            () -> new EngineConfig(1 << 30, 1 << 30, 1, new NodeMemory(capacities, () -> 0)));
+    for (String name : List.of("m1", "m2", "m3")) {
+      fixture.changeCatalog(catalog -> catalog.addModule(1, name));
+    }
+    String output = "; zeros " + Limits.MAX_OUTPUT_BYTES;
+
+    assertThat(fixture.send(1, "k", "append a" + output + output))
+        .startsWith("QUOTA_EXCEEDED")
+        .contains("memory-mib");
+    // The last module starts below the limit. This message needs the permit that the first held.
+    assertThat(fixture.send(1, "k", "append b" + output)).isEqualTo("APPLIED");
+    assertThat(fixture.getState("k")).isEqualTo("b");
   }
 
   @Test

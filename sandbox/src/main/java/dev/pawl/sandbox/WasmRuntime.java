@@ -22,6 +22,12 @@ public final class WasmRuntime implements GuestRuntime {
   @Override
   public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config)
       throws InvalidModuleException {
+    return load(wasm, level, config, Long.MAX_VALUE);
+  }
+
+  @Override
+  public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config, long maxCompiledBytes)
+      throws InvalidModuleException {
     if (wasm.length > MAX_MODULE_BYTES) {
       throw new InvalidModuleException(
           "module of " + wasm.length + " bytes exceeds the limit of 6 MiB");
@@ -29,7 +35,7 @@ public final class WasmRuntime implements GuestRuntime {
     if (ModuleFormat.isScript(wasm)) {
       return ScriptEngine.load(wasm, level, config);
     }
-    WorkBudget budget = new WorkBudget(wasm.length);
+    WorkBudget budget = new WorkBudget(wasm.length, maxCompiledBytes);
     return ModuleBuilder.build(new ModuleDecoder(budget).decode(wasm), budget, level, config);
   }
 

@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,8 @@ final class NativeTier {
   private NativeTier() {}
 
   /** Returns null if the node only interprets. */
-  static @Nullable TieredRuntime createRuntime(NodeConfig config, Clock clock) {
+  static @Nullable TieredRuntime createRuntime(
+      NodeConfig config, Clock clock, Executor compilerThreads) {
     Resources resources = config.resources();
     if (!resources.hasNativeTier()) {
       return null;
@@ -57,12 +58,7 @@ final class NativeTier {
       LOG.warn("All modules are interpreted, because {}", obstacle);
       return null;
     }
-    TenantExecutor compilerQueue =
-        new TenantExecutor(
-            Executors.newFixedThreadPool(
-                resources.getIoThreadCount(),
-                Thread.ofPlatform().name("pawl-compiler-", 0).daemon().factory()),
-            clock);
+    TenantExecutor compilerQueue = new TenantExecutor(compilerThreads, clock);
     return new TieredRuntime(
         new WasmRuntime(),
         new TierConfig(

@@ -33,6 +33,7 @@ import dev.pawl.server.core.NodeEnvironment;
 import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
 import dev.pawl.server.core.TickConfig;
+import dev.pawl.server.heap.MeteredExecutor;
 import dev.pawl.server.http.HttpServer;
 import dev.pawl.server.loop.EventLoop;
 import dev.pawl.server.loop.LoopGroup;
@@ -96,6 +97,8 @@ public final class NodeServer implements AutoCloseable {
   private final QueryWorkers queryWorkers;
   private final Node node;
   private final RetainedEpochs retainedEpochs;
+  private final MeteredExecutor backgroundExecutor;
+  private final MeteredExecutor compilerExecutor;
   private final ScheduledExecutorService maintenanceExecutor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("pawl-maintenance").daemon().factory());
@@ -108,13 +111,15 @@ public final class NodeServer implements AutoCloseable {
     retainedEpochs = new RetainedEpochs(config.dataDirectory(), config.clusterSecrets());
     heapPlan = HeapPlan.of(config.resources());
     pools = heapPlan.createPools(openFiles);
-    nativeTier = NativeTier.createRuntime(config, clock);
     queryWorkers =
         new QueryWorkers(
             Executors.newFixedThreadPool(
                 config.resources().getIoThreadCount(),
                 Thread.ofPlatform().name("pawl-query-", 0).daemon().factory()),
             clock);
+    backgroundExecutor = heapPlan.createLoaderThreads();
+    compilerExecutor = heapPlan.createCompilerThreads();
+    nativeTier = NativeTier.createRuntime(config, clock, compilerExecutor);
     certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
     // The catalog's long turns, such as a deployment's, must not delay a partition.
     loopGroups =
@@ -192,13 +197,22 @@ public final class NodeServer implements AutoCloseable {
     }
     if (heapPlan.isOvercommitted()) {
       LOG.info(
-          "The memory budgets add up to {} MiB, too much for a heap of {} MiB if tenants fill all of them at once; raise memory-mib for production",
+          "The memory budgets add up to {} MiB, too much for a heap of {} MiB if tenants fill all of them at once; raise memory-mib to {} for production",
           heapPlan.getTotalBytes() / Resources.MIB,
-          heapPlan.heapBytes() / Resources.MIB);
+          heapPlan.heapBytes() / Resources.MIB,
+          HeapPlan.MIN_MEMORY_MIB_PER_LOOP * heapPlan.loopCount());
     }
     Address httpAddress = config.httpAddress();
     if (httpAddress != null) {
-      new HttpServer(config, node, loops, storage, pools, nativeTier, certificate)
+      new HttpServer(
+              config,
+              node,
+              loops,
+              storage,
+              pools,
+              heapPlan.createAccounts(pools, this::getUsedBytes),
+              nativeTier,
+              certificate)
           .listen(transport.getSockets(), httpAddress);
     }
     LOG.info(
@@ -211,6 +225,14 @@ public final class NodeServer implements AutoCloseable {
         config.dataDirectory());
   }
 
+  private long getUsedBytes(HeapUsage.Part part) {
+    return switch (part) {
+      case INDEXES -> storage.getIndexBytes();
+      case COMPILATIONS -> backgroundExecutor.getUsedBytes() + compilerExecutor.getUsedBytes();
+      default -> node.getUsedBytes(part);
+    };
+  }
+
   Catalog getCatalog() {
     return node.getCatalog();
   }
@@ -220,6 +242,7 @@ public final class NodeServer implements AutoCloseable {
     if (node.getUsedBytes(HeapUsage.Part.INSTANCES) >= QUERY_WARM_UP_INSTANCE_BYTES) {
       queryWorkers.startWarmUp();
     }
+    node.resizeModuleCache();
     // Peer connections outlive the certificate, but no client can connect to this leader anymore.
     if (certificate != null) {
       node.setCertificateExpired(clock.getEpochMillis() > certificate.end().toEpochMilli());
@@ -301,10 +324,6 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private final class Environment implements NodeEnvironment {
-    private final Executor backgroundExecutor =
-        Executors.newFixedThreadPool(
-            config.resources().getIoThreadCount(),
-            Thread.ofPlatform().name("pawl-background-", 0).daemon().factory());
     private final GuestRuntime guestRuntime = nativeTier == null ? new WasmRuntime() : nativeTier;
 
     @Override

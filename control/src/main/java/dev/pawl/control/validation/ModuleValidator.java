@@ -16,6 +16,7 @@ import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.LoadLimitException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -168,7 +169,10 @@ public final class ModuleValidator {
     streams
         .flatMap(stream -> stream.modules().stream())
         .flatMap(module -> module.versions().stream().filter(module::isActive))
-        .forEach(version -> bytesByCode.put(version.getCodeId(), version.estimateLoadedBytes()));
+        .forEach(
+            version ->
+                bytesByCode.put(
+                    version.getCodeId(), version.estimateLoadedBytes() + version.configBytes()));
     long totalBytes = bytesByCode.values().stream().mapToLong(Long::longValue).sum();
     if (totalBytes > pool.getCapacity() / 2) {
       throw new PawlException(
@@ -249,7 +253,10 @@ public final class ModuleValidator {
                   : Secrets.computeSha256(source.config()));
       GuestModule loaded = loadedModules.findTenantModule(upload.tenantId(), codeId);
       GuestModule module =
-          loaded != null ? loaded : runtime.load(source.wasm(), source.level(), source.config());
+          loaded != null
+              ? loaded
+              : runtime.load(
+                  source.wasm(), source.level(), source.config(), pool.getCapacity() / 2);
       var code =
           new VersionRules.Code(
               codeId,
@@ -268,6 +275,11 @@ public final class ModuleValidator {
       return () -> upload.onValid().accept(new ValidModule(source, code), releasing);
     } catch (PawlException e) {
       return () -> responder.fail(e.toFailure());
+    } catch (LoadLimitException e) {
+      String message =
+          "%s, which is half of the node's pool %s; shrink it, or raise memory-mib"
+              .formatted(e.getMessage(), pool.getName());
+      return () -> responder.fail(ErrorCode.QUOTA_EXCEEDED, message);
     } catch (InvalidModuleException e) {
       Failure failure = Failure.of(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
       return () -> upload.onInvalid().accept(failure, responder);

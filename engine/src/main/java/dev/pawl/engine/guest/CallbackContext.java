@@ -36,6 +36,9 @@ public final class CallbackContext implements RestartableHost {
   /** Takes about 0.2 ms, and 1 ms with the slowest instructions. */
   public static final long SLICE_FUEL = 125_000;
 
+  /** The staged state, the call stack, and the buffers that checkpoints retain. */
+  private static final int FIXED_BYTES = 256 << 10;
+
   private static final int MAX_LOG_LINE_BYTES = 512;
   private static final int MAX_STREAM_NAME_BYTES = 256;
 
@@ -114,6 +117,11 @@ public final class CallbackContext implements RestartableHost {
                 fuelLimit,
                 SLICE_FUEL,
                 this));
+  }
+
+  /** Returns the size of the guest's memory and of the buffers, which keep their largest size. */
+  long getSizeBytes() {
+    return executor.getMemoryBytes() + typedEffects.getArray().length + FIXED_BYTES;
   }
 
   /** Runs the next slice of a callback that has not ended, and returns whether it now has. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.state.instances.Instances;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.values.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class Execution {
   private int stateOnlyCount;
   private long fuelUsed;
   private int effectBytes;
+  private @Nullable Failure refusal;
 
   /** Hands over the permit for large outputs that this execution holds or waits for. */
   @Nullable Runnable permitRelease;
@@ -71,6 +73,7 @@ public final class Execution {
   public Execution reset(int streamId, int hopCount) {
     releasePermit();
     effectBytes = 0;
+    refusal = null;
     router.setCause(streamId, hopCount);
     stepCount = finishedCount = stateOnlyCount = 0;
     fuelUsed = 0;
@@ -90,6 +93,17 @@ public final class Execution {
       permitRelease.run();
       permitRelease = null;
     }
+  }
+
+  /** Finishes a message's execution without its remaining steps. It must not be logged. */
+  void refuse(Failure failure) {
+    refusal = failure;
+    finishedCount = stepCount;
+  }
+
+  /** Returns why a finished execution must not be logged, or null. One of one step has none. */
+  public @Nullable Failure findRefusal() {
+    return refusal;
   }
 
   /** Returns the size of the finished steps' effects. */

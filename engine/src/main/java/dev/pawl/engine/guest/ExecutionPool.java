@@ -4,9 +4,11 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.PermitQueue;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.values.Limits;
-import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,19 +51,18 @@ public final class ExecutionPool {
   }
 
   private final PermitQueue outputPermits;
+  private final long maxMessageOutputBytes;
   private final List<OutputPermit> flushingPermits = new ArrayList<>();
   private final GuestRuntime runtime;
   private final Scheduler scheduler;
   private final StreamDirectory directory;
-  private final List<GuestExecutor> executors = new ArrayList<>();
+  private final List<CallbackContext> contexts = new ArrayList<>();
   private final List<Execution> available = new ArrayList<>();
 
   public ExecutionPool(
-      GuestRuntime runtime,
-      Scheduler scheduler,
-      StreamDirectory directory,
-      PermitQueue outputPermits) {
-    this.outputPermits = outputPermits;
+      GuestRuntime runtime, Scheduler scheduler, StreamDirectory directory, NodeMemory memory) {
+    outputPermits = memory.getOutputPermits();
+    maxMessageOutputBytes = memory.getMaxMessageOutputBytes();
     this.directory = directory;
     this.runtime = runtime;
     this.scheduler = scheduler;
@@ -75,8 +76,8 @@ public final class ExecutionPool {
   /** Returns the execution for a callback of a tenant for which {@link Scheduler#canRun} holds. */
   public Execution getCurrent() {
     if (available.isEmpty()) {
-      executors.add(runtime.createExecutor());
-      available.add(createExecution(new CallbackContext(executors.getLast())));
+      contexts.add(new CallbackContext(runtime.createExecutor()));
+      available.add(createExecution(contexts.getLast()));
     }
     return available.getLast();
   }
@@ -116,11 +117,21 @@ public final class ExecutionPool {
   /**
    * Returns whether {@code execution} may start its next callback. The modules of one message may
    * emit 32 MiB, which is copied several times until {@code state} has stored it. So a message that
-   * has one callback's limit of outputs continues only with one of the node's permits.
+   * has one callback's limit of outputs continues only with one of the node's permits. If the node
+   * is too small for its outputs, it ends instead; see {@link Execution#findRefusal}.
    */
   public boolean tryStartStep(Execution execution, PartitionState state) {
     if (execution.getEffectBytes() < Limits.MAX_OUTPUT_BYTES_PER_CALLBACK) {
       return true;
+    }
+    if (execution.getEffectBytes() >= maxMessageOutputBytes) {
+      execution.refuse(
+          Failure.of(
+              ErrorCode.QUOTA_EXCEEDED,
+              ("the message's modules have emitted %d bytes before the last has run, and this node's memory-mib permits %d;"
+                      + " emit less, move modules to another stream, or have an operator raise memory-mib")
+                  .formatted(execution.getEffectBytes(), maxMessageOutputBytes)));
+      return false;
     }
     if (execution.permitRelease == null) {
       execution.permitRelease = new OutputPermit(state);
@@ -130,9 +141,9 @@ public final class ExecutionPool {
 
   /** Returns the size of the guests' memories, and of what suspended callbacks may hold. */
   public long getSizeBytes() {
-    long sizeBytes = (executors.size() - available.size()) * MAX_SUSPENDED_BYTES;
-    for (GuestExecutor executor : executors) {
-      sizeBytes += executor.getMemoryBytes();
+    long sizeBytes = (contexts.size() - available.size()) * MAX_SUSPENDED_BYTES;
+    for (CallbackContext context : contexts) {
+      sizeBytes += context.getSizeBytes();
     }
     return sizeBytes;
   }

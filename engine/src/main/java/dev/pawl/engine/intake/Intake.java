@@ -403,7 +403,10 @@ final class Intake {
   }
 
   private void logMessage(ActiveStream stream, SendBatch batch, int ordinal, Execution execution) {
-    Failure refusal = execution.hasSent() ? checkSends(stream, batch) : null;
+    Failure refusal = execution.findRefusal();
+    if (refusal == null && execution.hasSent()) {
+      refusal = checkSends(stream, batch);
+    }
     if (refusal != null) {
       reject(stream, batch, ordinal, refusal);
       return;

@@ -36,6 +36,11 @@ public final class ForwardBudget {
     return Math.clamp(instanceBudgetBytes / 16, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
   }
 
+  /** Returns the bound on the forwarded frames that have arrived, and wait for a loop's turn. */
+  public static long getArrivalLimitBytes(long instanceBudgetBytes) {
+    return getLimitBytes(2 * instanceBudgetBytes);
+  }
+
   public boolean hasRoom(int tenantId) {
     return inFlight.get(tenantId) < limitBytes - inFlight.getTotal();
   }

@@ -49,7 +49,7 @@ public record LoopServices(
     return new LoopServices(
         clock,
         random,
-        new ExecutionPool(runtime, scheduler, directory, config.memory().getOutputPermits()),
+        new ExecutionPool(runtime, scheduler, directory, config.memory()),
         scheduler,
         directory,
         instanceBudget,

@@ -46,6 +46,9 @@ final class Flusher {
   /** The size of the batch that the store is writing. */
   private long unwrittenBytes;
 
+  /** This group's part of {@link HostContext#flushBytes}. */
+  private long chargedBytes;
+
   private long deadlineNanos = NO_DEADLINE;
   private boolean isRequested;
   private boolean forbidsReferences;
@@ -157,7 +160,9 @@ final class Flusher {
     if (collected == null) {
       return;
     }
-    if (!stateMachine.continueCollecting()) {
+    boolean isComplete = stateMachine.continueCollecting();
+    chargeBatch(collected.batch().getSizeBytes());
+    if (!isComplete) {
       group.activate();
       return;
     }
@@ -220,6 +225,12 @@ final class Flusher {
   private void releaseUnwrittenBytes() {
     queue.addUnwrittenBytes(-unwrittenBytes);
     unwrittenBytes = 0;
+    chargeBatch(0);
+  }
+
+  private void chargeBatch(long sizeBytes) {
+    host.flushBytes += sizeBytes - chargedBytes;
+    chargedBytes = sizeBytes;
   }
 
   private void onVisible(StateMachine stateMachine) {

@@ -399,6 +399,11 @@ public final class ReplicaHost {
     return context.cachedBytes;
   }
 
+  /** Returns the size of the changes that flushes have copied, and the store has not written. */
+  public long getFlushBytes() {
+    return context.flushBytes;
+  }
+
   public boolean isLeader(int groupId) {
     return getGroup(groupId).getLeader() != null;
   }

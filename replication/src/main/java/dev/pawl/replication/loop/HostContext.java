@@ -84,6 +84,9 @@ public final class HostContext {
   /** The total size of the groups' {@link EntryCache}s. */
   public long cachedBytes;
 
+  /** The batches of flushes, from their collection until the store has written them. */
+  public long flushBytes;
+
   /** The last snapshot transfer's id. None is reused, or a follower could mix two transfers. */
   public long lastTransferId;
 

@@ -14,6 +14,17 @@ public interface GuestRuntime {
    */
   GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config) throws InvalidModuleException;
 
+  /**
+   * Like the other {@code load}, but stops before a binary's code and tables exceed {@code
+   * maxCompiledBytes}. Compiling holds up to two and a half times their size.
+   *
+   * @throws LoadLimitException if they would
+   */
+  default GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config, long maxCompiledBytes)
+      throws InvalidModuleException {
+    return load(wasm, level, config);
+  }
+
   /** Loads a binary with no configuration. A deployed version has its own level. */
   default GuestModule load(byte[] wasm) throws InvalidModuleException {
     return load(wasm, ExecutionLevel.CURRENT, new byte[0]);

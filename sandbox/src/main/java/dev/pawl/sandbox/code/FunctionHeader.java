@@ -1,5 +1,7 @@
 package dev.pawl.sandbox.code;
 
+import java.nio.LongBuffer;
+
 /**
  * The first word of a compiled function. Its constants follow in register order, then its code.
  *
@@ -14,13 +16,14 @@ public final class FunctionHeader {
   private FunctionHeader() {}
 
   /** {@code localCount} includes the parameters; {@code constants} are in descending order. */
-  public static long[] prepend(int parameterCount, int localCount, long[] constants, long[] body) {
-    long[] words = new long[1 + constants.length + body.length];
+  public static long[] prepend(
+      int parameterCount, int localCount, long[] constants, LongBuffer body) {
+    long[] words = new long[1 + constants.length + body.remaining()];
     words[0] = (long) localCount << 32 | (long) parameterCount << 16 | constants.length;
     for (int i = 0; i < constants.length; i++) {
       words[constants.length - i] = constants[i];
     }
-    System.arraycopy(body, 0, words, 1 + constants.length, body.length);
+    body.get(words, 1 + constants.length, body.remaining());
     return words;
   }
 

@@ -3,6 +3,7 @@ package dev.pawl.sandbox.decode;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.code.Instruction;
 import dev.pawl.sandbox.code.Op;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /** Collects one function's register code and resolves its jumps, on the loading thread. */
@@ -29,8 +30,8 @@ final class CodeBuffer {
     this.budget = budget;
   }
 
-  long[] toArray() {
-    return Arrays.copyOf(words, size);
+  LongBuffer getWords() {
+    return LongBuffer.wrap(words, 0, size);
   }
 
   /** Appends an instruction that must stay as it is. */
@@ -47,12 +48,12 @@ final class CodeBuffer {
 
   /** Appends a word that belongs to the last instruction. */
   void appendOperandWord(long word) throws InvalidModuleException {
-    budget.charge(Long.BYTES);
+    budget.chargeBytes(Long.BYTES);
     if (size == Instruction.MAX_DISTANCE) {
       throw new InvalidModuleException("a function compiles to more than " + size + " words");
     }
     if (size == words.length) {
-      words = Arrays.copyOf(words, size * 2);
+      words = Arrays.copyOf(words, size + size / 2);
     }
     words[size++] = word;
   }
@@ -84,6 +85,7 @@ final class CodeBuffer {
 
   /** Removes the instruction that {@link #peekProducer} returned, to fuse it with its consumer. */
   void removeProducer() {
+    budget.releaseBytes((long) Long.BYTES * (size - producerIndex));
     size = producerIndex;
     producerIndex = NONE;
   }

@@ -80,7 +80,7 @@ public final class FunctionCompiler {
     }
     reader.require(!reader.hasRemaining(), "bytes after the end of the function");
     return FunctionHeader.prepend(
-        type.parameters().size(), localTypes.size(), stack.getConstants(), code.toArray());
+        type.parameters().size(), localTypes.size(), stack.getConstants(), code.getWords());
   }
 
   private void compileInstruction(int opcode) throws InvalidModuleException {

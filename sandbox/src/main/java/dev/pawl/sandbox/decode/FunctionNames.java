@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class FunctionNames {
   private static final int FUNCTION_SUBSECTION_ID = 1;
   private static final int ENTRIES_PER_BLOCK = 16;
+  private static final int BLOCK_BYTES = 80;
   private static final int MAX_SCANNED_NAME_BYTES = 1024;
   private static final int MAX_NAME_LENGTH = 100;
 
@@ -31,6 +32,8 @@ public final class FunctionNames {
   /** A reader at every {@link #ENTRIES_PER_BLOCK}th entry, by its function index. */
   private final NavigableMap<Long, BinaryReader> blocksByFunction = new TreeMap<>();
 
+  private int entryBytes;
+
   /** A malformed section gives fewer names, and no error, as the specification requires. */
   public FunctionNames(@Nullable BinaryReader section, int functionCount) {
     try {
@@ -38,13 +41,20 @@ public final class FunctionNames {
         int id = section.readByte();
         BinaryReader subsection = section.readSlice();
         if (id == FUNCTION_SUBSECTION_ID) {
-          indexEntries(subsection, functionCount);
+          // A slice would keep the whole binary in memory.
+          byte[] entries = subsection.readRemaining();
+          entryBytes = entries.length;
+          indexEntries(new BinaryReader(entries), functionCount);
           return;
         }
       }
     } catch (InvalidModuleException _) {
       // The entries before the error stay usable.
     }
+  }
+
+  public long getSizeBytes() {
+    return entryBytes + (long) BLOCK_BYTES * blocksByFunction.size();
   }
 
   private void indexEntries(BinaryReader entries, int functionCount) throws InvalidModuleException {

@@ -165,7 +165,7 @@ public final class ModuleDecoder {
   private void decodeTable(BinaryReader reader) throws InvalidModuleException {
     ValueType type = ModuleDefinition.readReferenceType(reader);
     long size = readLimits(reader, 0xFFFF_FFFFL).minimum();
-    budget.charge(size * Integer.BYTES);
+    budget.chargeBytes(size * Integer.BYTES);
     int[] entries = new int[(int) size];
     Arrays.fill(entries, ABSENT);
     module.tables.add(new Table(type, entries));

@@ -88,6 +88,7 @@ public record CompiledModule(
     return (long) Long.BYTES * (code.length + globals.length)
         + (long) Integer.BYTES * functionTypeIds.length
         + types.getLoadedBytes()
+        + (functionNames == null ? 0 : functionNames.getSizeBytes())
         + image.getLoadedBytes()
         + FIXED_BYTES
         + Arrays.stream(tables)

@@ -94,7 +94,7 @@ public final class Interpreter implements GuestExecutor {
 
   @Override
   public long getMemoryBytes() {
-    return machine.memory.getBytes().length;
+    return machine.memory.getHeapBytes();
   }
 
   /** Sets what receives the words that later slices run, which makes them a few times slower. */

@@ -73,23 +73,22 @@ public final class ModuleCompiler {
   private static long[] compileFunctions(ModuleDefinition module, WorkBudget budget)
       throws InvalidModuleException {
     int functionCount = module.functionTypeIds.size();
-    long[] code = new long[functionCount];
+    long[][] functions = new long[functionCount][];
     int size = functionCount;
     for (int i = 0; i < functionCount; i++) {
-      long[] function;
       try {
-        function = new FunctionCompiler(module, i, budget).compile();
+        functions[i] = new FunctionCompiler(module, i, budget).compile();
       } catch (InvalidModuleException e) {
         throw new InvalidModuleException(e.getMessage() + " in function " + i);
       }
-      if (size + function.length > code.length) {
-        code = Arrays.copyOf(code, Math.max(2 * code.length, size + function.length));
-      }
-      System.arraycopy(function, 0, code, size, function.length);
-      code[i] = size;
-      size += function.length;
+      size += functions[i].length;
     }
-    return Arrays.copyOf(code, size);
+    long[] code = new long[size];
+    for (int i = 0, entry = functionCount; i < functionCount; entry += functions[i++].length) {
+      code[i] = entry;
+      System.arraycopy(functions[i], 0, code, entry, functions[i].length);
+    }
+    return code;
   }
 
   private static int findEntry(ModuleDefinition module, long[] code, String exportName) {

@@ -51,6 +51,11 @@ public final class LinearMemory {
     return isMapped;
   }
 
+  /** Returns the size of all its arrays. */
+  public long getHeapBytes() {
+    return bytes.length + isMapped.length + (long) Integer.BYTES * mappedBlocks.length;
+  }
+
   public int getSizeBytes() {
     return sizeBytes;
   }

@@ -43,7 +43,13 @@ public final class TieredRuntime implements GuestRuntime {
   @Override
   public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config)
       throws InvalidModuleException {
-    return new TieredModule((CompiledModule) loader.load(wasm, level, config));
+    return load(wasm, level, config, Long.MAX_VALUE);
+  }
+
+  @Override
+  public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config, long maxCompiledBytes)
+      throws InvalidModuleException {
+    return new TieredModule((CompiledModule) loader.load(wasm, level, config, maxCompiledBytes));
   }
 
   @Override

@@ -40,9 +40,6 @@ public record Pools(
 
   public static final int MAX_HTTP_BODY_BYTES = 8 << 20;
 
-  /** The forwarded frames that wait for a loop's partitions. */
-  public static final int MAX_FORWARDED_BYTES_PER_LOOP = 16 << 20;
-
   /** Returns the pools that share the memory for clients' requests. */
   public List<Pool> listClientPools() {
     return List.of(

@@ -8,6 +8,8 @@ public interface HeapUsage {
     UNFLUSHED_ROWS,
     LOG_ENTRIES,
     REBUILDS,
+    COMPILATIONS,
+    FLUSHES,
     INSTANCES,
     MODULES,
     TABLES,

@@ -6,7 +6,6 @@ import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.node.Pool;
 import dev.pawl.protocol.time.Clock;
-import dev.pawl.server.config.Pools;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -40,8 +39,7 @@ final class IntakeQueue {
   record Arrival(ClientSession session, byte[] frame, long timeNanos) {}
 
   /** Partitions share it as tenants do others, so a congested one leaves room for the rest. */
-  private final Pool forwardedPool =
-      new Pool("forwarded_bytes", Pools.MAX_FORWARDED_BYTES_PER_LOOP);
+  private final Pool forwardedPool;
 
   private final Clock clock;
   private final IntakeTick tick;
@@ -56,7 +54,8 @@ final class IntakeQueue {
   private long lastRunNanos;
   private boolean hasExceededBudget;
 
-  IntakeQueue(Clock clock, IntakeTick tick, Executor loop) {
+  IntakeQueue(Clock clock, IntakeTick tick, Executor loop, long maxForwardedBytes) {
+    forwardedPool = new Pool("forwarded_bytes", maxForwardedBytes);
     this.clock = clock;
     this.tick = tick;
     this.loop = loop;

@@ -137,6 +137,11 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private volatile long warmUpEndNanos;
   private Catalog catalog = Catalog.EMPTY;
 
+  /**
+   * What other data leaves to the modules and their definitions; see {@link #setAvailableBytes}.
+   */
+  private long availableBytes = Long.MAX_VALUE;
+
   ModuleCache(Pool pool, ModuleLoader loader, Clock clock, BooleanSupplier isFetchingBlobs) {
     this.pool = pool;
     this.loader = loader;
@@ -255,6 +260,17 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   /** Returns the size of the modules that are loaded, and of their rows in the catalog. */
   long getResidentBytes() {
     return catalogBytes.get() + loadedBytes.get();
+  }
+
+  /**
+   * Shrinks the cache while other data that cannot be evicted leaves it only {@code sizeBytes}, so
+   * that idle modules get no tenant refused. It keeps half of the pool, which holds any one tenant.
+   */
+  synchronized void setAvailableBytes(long sizeBytes) {
+    availableBytes = sizeBytes;
+    if (!hasRoom(0) && !loadedSlots.isEmpty()) {
+      evictUntilFits(0);
+    }
   }
 
   /** Takes the next catalog, before {@link #updateStream} is called for what has changed. */
@@ -522,7 +538,8 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     if (!isNeeded(slot)) {
       return;
     }
-    slot.loadedBytes = module.getLoadedBytes();
+    // The module keeps its configuration, which only the catalog's rows have been charged for.
+    slot.loadedBytes = module.getLoadedBytes() + (hasCodeInCatalog() ? 0 : slot.configBytes);
     updateCharge(slot);
     if (slot.isRequested && !hasRoom(slot.loadedBytes)) {
       evictUntilFits(slot.loadedBytes);
@@ -567,7 +584,10 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
 
   private boolean hasRoom(long sizeBytes) {
     long freeBytes = Math.max(0, pool.getCapacity() - catalogBytes.get());
-    return loadedBytes.get() + sizeBytes - freeBytes <= pool.getCapacity() / ON_DEMAND_DIVISOR;
+    long limitBytes = Math.max(availableBytes - catalogBytes.get(), pool.getCapacity() / 2);
+    long neededBytes = loadedBytes.get() + sizeBytes;
+    return neededBytes <= limitBytes
+        && neededBytes - freeBytes <= pool.getCapacity() / ON_DEMAND_DIVISOR;
   }
 
   private void unload(Slot slot) {

@@ -11,6 +11,7 @@ import dev.pawl.control.validation.TenantExecutor;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.forwarding.ForwardFrames;
 import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.ForwardBudget;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
@@ -110,7 +111,11 @@ public final class Node {
               resources,
               engine,
               forwarding,
-              new IntakeQueue(clock, tick, resources.executor()),
+              new IntakeQueue(
+                  clock,
+                  tick,
+                  resources.executor(),
+                  ForwardBudget.getArrivalLimitBytes(engineConfig.memoryBudgetBytes())),
               new ErasureReporter(engine, controlExecutor, this::getCatalogCopy),
               stageLatencies,
               eventLog));
@@ -144,6 +149,12 @@ public final class Node {
                   .sum()
               + (part == HeapUsage.Part.LOG_ENTRIES ? controlLoop.getCachedEntryBytes() : 0);
     };
+  }
+
+  /** Lets the cached modules take half of the free memory, and evicts them if none is free. */
+  public void resizeModuleCache() {
+    long freeBytes = memory.getFreePinnedBytes();
+    modules.setAvailableBytes(modules.getResidentBytes() + Math.min(freeBytes, freeBytes / 2));
   }
 
   public ReplicaEventLog getEventLog() {

@@ -34,6 +34,7 @@ final class PartitionLoop implements NodeLoop {
   private final StageSampler sampler;
   private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private final Counter cachedEntryBytes = new Counter();
+  private final Counter flushBytes = new Counter();
   private long revision;
 
   PartitionLoop(
@@ -107,6 +108,7 @@ final class PartitionLoop implements NodeLoop {
       case QUEUED_WORK -> metrics.getQueuedBytes().get() + intake.getForwardedBytes();
       case UNFLUSHED_ROWS -> metrics.getUnflushedBytes().get();
       case LOG_ENTRIES -> cachedEntryBytes.get();
+      case FLUSHES -> flushBytes.get();
       case INSTANCES -> metrics.getInstanceMemoryBytes().get();
       default -> 0;
     };
@@ -173,6 +175,7 @@ final class PartitionLoop implements NodeLoop {
     sampler.onEntriesProposed();
     host.endTurn();
     cachedEntryBytes.set(host.getCachedBytes());
+    flushBytes.set(host.getFlushBytes());
     host.recordTurn(clock.getMonotonicNanos() - startNanos);
   }
 

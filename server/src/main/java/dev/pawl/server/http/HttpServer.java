@@ -7,7 +7,6 @@ import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.Pools;
-import dev.pawl.server.core.HeapUsage.Part;
 import dev.pawl.server.core.Node;
 import dev.pawl.server.heap.Account;
 import dev.pawl.server.http.connection.ConnectionTable;
@@ -15,7 +14,6 @@ import dev.pawl.server.http.connection.HttpConnection;
 import dev.pawl.server.http.connection.LimitedHeadersFactory;
 import dev.pawl.server.http.metrics.Metrics;
 import dev.pawl.server.http.metrics.ReplicaSampler;
-import dev.pawl.server.sizing.HeapPlan;
 import dev.pawl.server.transport.Sockets;
 import dev.pawl.storage.node.NodeStorage;
 import io.netty.channel.Channel;
@@ -49,16 +47,12 @@ public final class HttpServer {
       List<? extends Executor> loops,
       NodeStorage storage,
       Pools pools,
+      Account heap,
       @Nullable TieredRuntime nativeTier,
       @Nullable CertificateValidity certificate) {
     connections = new ConnectionTable(pools);
     bodyBytes = pools.httpBodies();
     ReplicaSampler sampler = new ReplicaSampler(node, loops);
-    Account heap =
-        HeapPlan.of(config.resources())
-            .createAccounts(
-                pools,
-                part -> part == Part.INDEXES ? storage.getIndexBytes() : node.getUsedBytes(part));
     api =
         new Api(
             node,

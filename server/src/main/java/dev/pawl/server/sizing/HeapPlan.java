@@ -3,6 +3,7 @@ package dev.pawl.server.sizing;
 import static dev.pawl.server.config.Resources.MIB;
 
 import dev.pawl.engine.runtime.EngineConfig;
+import dev.pawl.engine.runtime.ForwardBudget;
 import dev.pawl.engine.runtime.LoopServices;
 import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.NodeMemory;
@@ -15,20 +16,34 @@ import dev.pawl.server.config.Resources;
 import dev.pawl.server.core.HeapUsage;
 import dev.pawl.server.core.HeapUsage.Part;
 import dev.pawl.server.heap.Account;
+import dev.pawl.server.heap.MeteredExecutor;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongSupplier;
 
 /**
  * Divides a node's heap into all of its budgets. Those for work in progress are fixed. The rest is
- * for resident data, of which cached instances get what modules, tables and indexes leave.
+ * for resident data, of which cached instances get what modules, tables and indexes leave. On a
+ * small node, the largest message and the pools of resident data shrink with that rest.
  *
  * @param loopCount one loop for the catalog, and the rest for partitions
  * @param maxInstanceBytes the setting {@code instance-memory-mib}
+ * @param maxThreadCount how many modules the cores permit to load, and to compile, at a time
  */
-public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
+public record HeapPlan(
+    long heapBytes,
+    int loopCount,
+    long maxInstanceBytes,
+    int maxThreadCount,
+    boolean hasNativeTier) {
+  /** From this {@code memory-mib} for each loop on, the budgets fit. */
+  public static final int MIN_MEMORY_MIB_PER_LOOP = 320;
+
   /** The rest is for garbage and fixed structures. */
   private static final int BUDGETED_PERCENT = 90;
+
+  /** Compilations are brief, so they may take half of the room for garbage. */
+  private static final int PEAK_PERCENT = 95;
 
   /** Two of the largest request fit, so that one tenant cannot hold a whole pool. */
   private static final long MIN_POOL_BYTES = 3L * Limits.MAX_CLIENT_FRAME_BYTES;
@@ -36,11 +51,28 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
   /** The replay of the longest history fits. */
   private static final long MIN_REBUILD_BYTES = 40 * MIB;
 
-  /**
-   * The largest message's outputs exist five times on their leader, and four times on a follower.
-   */
-  private static final long PERMIT_BYTES =
-      9L * Limits.MAX_MODULES_PER_STREAM * Limits.MAX_OUTPUT_BYTES_PER_CALLBACK;
+  /** A message's outputs exist five times on their leader, and four times on a follower. */
+  private static final long OUTPUT_COPY_COUNT = 9;
+
+  private static final long MAX_MESSAGE_OUTPUT_BYTES =
+      (long) Limits.MAX_MODULES_PER_STREAM * Limits.MAX_OUTPUT_BYTES_PER_CALLBACK;
+
+  /** Resident data gets this much above its minimum before messages may grow. */
+  private static final long PREFERRED_RESIDENT_BYTES = 112 * MIB;
+
+  /** From there on, each byte of a message's outputs leaves four more to resident data. */
+  private static final long SPARE_BYTES_PER_OUTPUT_BYTE = OUTPUT_COPY_COUNT + 4;
+
+  /** Holds the replicas of 240 partitions, and some modules, tables and HTTP connections. */
+  private static final long MIN_PINNED_BYTES = 80 * MIB;
+
+  /** What the load of the largest binary holds besides its result. */
+  private static final long MAX_LOAD_BYTES = 144 * MIB;
+
+  /** The most that a compilation to machine code held; see journal/native-tier-review.md. */
+  private static final long NATIVE_COMPILATION_BYTES = 72 * MIB;
+
+  private static final long HEAP_BYTES_PER_COMPILER_THREAD = 2048 * MIB;
 
   private static final long HEAP_BYTES_PER_PERMIT = 8192 * MIB;
   private static final long LARGE_HEAP_BYTES = 8192 * MIB;
@@ -68,11 +100,25 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
     return new HeapPlan(
         Resources.getHeapBytes(resources.memoryBytes()),
         resources.loopCount(),
-        resources.instanceMemoryBytes());
+        resources.instanceMemoryBytes(),
+        resources.getIoThreadCount(),
+        resources.hasNativeTier());
+  }
+
+  /** Returns the threads that validate and load modules, and do other background work. */
+  public MeteredExecutor createLoaderThreads() {
+    return new MeteredExecutor("pawl-background-", getThreadCount(), getLoadBytes() * 5 / 3);
+  }
+
+  /** Returns the threads of the native tier, which start with its first task. */
+  public MeteredExecutor createCompilerThreads() {
+    return new MeteredExecutor("pawl-compiler-", getThreadCount(), NATIVE_COMPILATION_BYTES);
   }
 
   public Pools createPools(OpenFiles files) {
-    long maxRequestCount = files.getMaxHttpRequestCount();
+    // With the spare connections, they leave most of the pinned memory to modules and tables.
+    long maxRequestCount =
+        Math.min(files.getMaxHttpRequestCount(), getPinnedBytes() * 2 / 7 / HTTP_CONNECTION_BYTES);
     long connectionCount = heapBytes / HEAP_BYTES_PER_CONNECTION;
     long streamCount =
         Math.clamp(connectionCount, 1, Math.min(MAX_HTTP_STREAMS, maxRequestCount * 2 / 3));
@@ -121,12 +167,14 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
             "clients",
             getClientBytes(),
             pools.listClientPools().stream().map(Account::createLeaf).toList()),
-        createWorkAccount(usage),
+        createWorkAccount(usage, getPermitBytes()),
+        createLeaf(usage, Part.COMPILATIONS, getCompilationBytes()),
         Account.createParent(
             "resident",
             residentBytes,
             List.of(
                 createLeaf(usage, Part.INSTANCES, residentBytes),
+                createLeaf(usage, Part.FLUSHES, residentBytes),
                 createLeaf(usage, Part.MODULES, getModuleBytes() * 5 / 4),
                 createLeaf(usage, Part.TABLES, residentBytes),
                 createLeaf(usage, Part.INDEXES, residentBytes),
@@ -136,7 +184,7 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
                     () -> getHttpConnectionBytes(pools)))));
   }
 
-  private Account createWorkAccount(HeapUsage usage) {
+  private Account createWorkAccount(HeapUsage usage, long permitBytes) {
     int partitionLoopCount = loopCount - 1;
     long loopInstanceBytes = getLoopInstanceBytes();
     return Account.createSum(
@@ -145,13 +193,13 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
             usage,
             Part.EXECUTIONS,
             partitionLoopCount * LoopServices.getMaxExecutionBytes(loopInstanceBytes)
-                + getPermitCount() * PERMIT_BYTES),
+                + permitBytes),
         createLeaf(
             usage,
             Part.QUEUED_WORK,
             partitionLoopCount
                 * (LoopServices.getMaxQueuedBytes(loopInstanceBytes)
-                    + Pools.MAX_FORWARDED_BYTES_PER_LOOP)),
+                    + ForwardBudget.getArrivalLimitBytes(loopInstanceBytes))),
         createLeaf(
             usage,
             Part.UNFLUSHED_ROWS,
@@ -180,6 +228,10 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
   }
 
   long getModuleBytes() {
+    return Math.min(getMaxModuleBytes(), getPinnedBytes() / 5 * 3);
+  }
+
+  private long getMaxModuleBytes() {
     return Math.clamp(heapBytes / 4 - 128 * MIB, heapBytes / 8, heapBytes / 8 + 1024 * MIB);
   }
 
@@ -212,11 +264,14 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
     NodeMemory.Capacities capacities =
         new NodeMemory.Capacities(
             getResidentBytes(),
-            Math.max(getResidentBytes(), isOvercommitted() ? heapBytes / 2 : 0),
+            getPinnedBytes(),
             getMarkBytes(),
             getOutboxBytes(),
             getRebuildBytes(),
-            getPermitCount());
+            getPermitCount(),
+            getMessageOutputBytes() == MAX_MESSAGE_OUTPUT_BYTES
+                ? Long.MAX_VALUE
+                : getMessageOutputBytes());
     return new EngineConfig(
         getLoopInstanceBytes(),
         getLoopQueueBytes(),
@@ -232,7 +287,7 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
 
   /** Returns the sum of all budgets. */
   public long getTotalBytes() {
-    return getWorkBytes() + getResidentBytes();
+    return getFixedBytes() + getPermitBytes() + getCompilationBytes() + getResidentBytes();
   }
 
   /**
@@ -240,32 +295,75 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
    * item.
    */
   public boolean isOvercommitted() {
-    return getTotalBytes() > getBudgetedBytes();
+    return getSpareBytes() < getPermitBytes();
   }
 
-  private long getBudgetedBytes() {
-    return heapBytes / 100 * BUDGETED_PERCENT;
+  /** Returns the budgets that do not depend on what the others leave. */
+  private long getFixedBytes() {
+    return getClientBytes() + createWorkAccount(_ -> 0, /* permitBytes= */ 0).capacityBytes();
+  }
+
+  /** Returns what is left for permits and for more than the minimum of resident data. */
+  private long getSpareBytes() {
+    long budgetedBytes =
+        Math.min(
+            heapBytes / 100 * BUDGETED_PERCENT,
+            heapBytes / 100 * PEAK_PERCENT - getCompilationBytes());
+    return budgetedBytes - getFixedBytes() - getMinPinnedBytes() - getMinInstanceBytes();
+  }
+
+  /** Returns the outputs of one message that a permit covers. */
+  private long getMessageOutputBytes() {
+    long spareBytes = (getSpareBytes() - PREFERRED_RESIDENT_BYTES) / getPermitCount();
+    return Math.clamp(
+        spareBytes / SPARE_BYTES_PER_OUTPUT_BYTE / MIB * MIB,
+        Limits.MAX_OUTPUT_BYTES_PER_CALLBACK,
+        MAX_MESSAGE_OUTPUT_BYTES);
+  }
+
+  private long getPermitBytes() {
+    return getPermitCount() * OUTPUT_COPY_COUNT * getMessageOutputBytes();
+  }
+
+  /** Returns the bound on the resident data that cannot be evicted. */
+  private long getPinnedBytes() {
+    return getMinPinnedBytes() + Math.max(0, getSpareBytes() - getPermitBytes());
+  }
+
+  private long getMinPinnedBytes() {
+    return Math.max(heapBytes / 7, Math.min(MIN_PINNED_BYTES, heapBytes / 2));
+  }
+
+  private long getMinInstanceBytes() {
+    return (loopCount - 1) * MemoryBudget.MIN_BYTES;
   }
 
   private long getResidentBytes() {
-    return Math.max(
-        getBudgetedBytes() - getWorkBytes(),
-        getModuleBytes()
-            + getMarkBytes()
-            + getOutboxBytes()
-            + (loopCount - 1) * MemoryBudget.MIN_BYTES);
+    return getPinnedBytes() + getMinInstanceBytes();
   }
 
-  private long getWorkBytes() {
-    return getClientBytes() + createWorkAccount(_ -> 0).capacityBytes();
+  private int getThreadCount() {
+    return Math.clamp(heapBytes / HEAP_BYTES_PER_COMPILER_THREAD, 1, maxThreadCount);
+  }
+
+  /**
+   * A deployed binary takes at most half of the modules' pool, and its load 1.5 times as much
+   * again.
+   */
+  private long getLoadBytes() {
+    return Math.min(getMaxModuleBytes() / 4 * 3, MAX_LOAD_BYTES);
+  }
+
+  private long getCompilationBytes() {
+    return getThreadCount() * (getLoadBytes() + (hasNativeTier ? NATIVE_COMPILATION_BYTES : 0));
   }
 
   private long getMarkBytes() {
-    return heapBytes / 8;
+    return Math.min(heapBytes / 8, getPinnedBytes() / 5 * 2);
   }
 
   private long getOutboxBytes() {
-    return heapBytes / 16;
+    return getMarkBytes() / 2;
   }
 
   private long getRebuildBytes() {

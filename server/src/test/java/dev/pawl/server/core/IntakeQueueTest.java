@@ -18,6 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class IntakeQueueTest {
+  private static final int MAX_FORWARDED_BYTES = 16 << 20;
   private static final long MILLISECOND = 1_000_000;
   private static final long MAX_INTERVAL_NANOS =
       TickConfig.DEFAULT.maxIntervalMillis() * MILLISECOND;
@@ -56,7 +57,8 @@ class IntakeQueueTest {
         }
       };
   private final IntakeTick tick = new IntakeTick(TickConfig.DEFAULT, 1, nowNanos);
-  private final IntakeQueue queue = new IntakeQueue(clock, tick, _ -> wakeUpCount++);
+  private final IntakeQueue queue =
+      new IntakeQueue(clock, tick, _ -> wakeUpCount++, MAX_FORWARDED_BYTES);
 
   @Test
   void intervalIsZeroForFewBytesOrRareArrivals() {

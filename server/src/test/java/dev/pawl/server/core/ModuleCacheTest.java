@@ -102,6 +102,25 @@ class ModuleCacheTest {
   }
 
   @Test
+  void cacheShrinksToHalfOfThePoolWhileOtherDataNeedsTheMemory() {
+    enableBlobs();
+    IntStream.rangeClosed(1, 18).forEach(streamId -> addStream(streamId, 1));
+    runBackgroundTasks();
+    assertThat(cache.getResidentBytes()).isGreaterThan(POOL_BYTES * 7 / 8);
+
+    cache.setAvailableBytes(POOL_BYTES * 3 / 4);
+    assertThat(cache.getResidentBytes()).isBetween(POOL_BYTES * 5 / 8, POOL_BYTES * 3 / 4);
+
+    cache.setAvailableBytes(0);
+    for (CodeId code : codes) {
+      var _ = cache.findModule(code);
+      runBackgroundTasks();
+      assertThat(cache.findModule(code)).isNotNull();
+      assertThat(cache.getResidentBytes()).isBetween(POOL_BYTES * 3 / 8, POOL_BYTES * 9 / 16);
+    }
+  }
+
+  @Test
   void withBlobsMemoryFollowsTheHostedStreams() {
     enableBlobs();
     isHosted = stream -> stream.id() <= 2;

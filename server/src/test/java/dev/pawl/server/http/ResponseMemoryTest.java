@@ -20,7 +20,7 @@ class ResponseMemoryTest {
   private long freeBytes;
 
   static Pools createSmallPools() {
-    return new HeapPlan(682 << 20, 2, 85 << 20).createPools(OpenFiles.readLimit());
+    return new HeapPlan(682 << 20, 2, 85 << 20, 1, false).createPools(OpenFiles.readLimit());
   }
 
   @Test

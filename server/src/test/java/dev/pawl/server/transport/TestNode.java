@@ -40,7 +40,8 @@ final class TestNode implements FrameHandler, AutoCloseable {
   final BlockingQueue<ClientFrame> clientFrames = new LinkedBlockingQueue<>();
   final BlockingQueue<ClusterEpoch> presentedEpochs = new LinkedBlockingQueue<>();
   final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
-  final Pools pools = new HeapPlan(3L << 30, 2, 1 << 30).createPools(OpenFiles.readLimit());
+  final Pools pools =
+      new HeapPlan(3L << 30, 2, 1 << 30, 1, false).createPools(OpenFiles.readLimit());
   final Address address;
   final Transport transport;
   final BlockingQueue<Principal> refusedSenders = new LinkedBlockingQueue<>();

@@ -31,6 +31,9 @@ public final class Scrubber implements AutoCloseable {
   private final AtomicLong scrubbedBytes = new AtomicLong();
   private volatile boolean isClosed;
 
+  /** What the last read has counted toward the rate, and the next one waits for. */
+  private long chargedBytes;
+
   public Scrubber(String name, StorageContext context) {
     this.context = context;
     thread = context.threads().createPool(name, 1);
@@ -49,21 +52,22 @@ public final class Scrubber implements AutoCloseable {
   }
 
   /**
-   * Reads {@code length} bytes, or fewer if the file ends, and then waits to keep the rate. A read
-   * that fails repeatedly counts as damage.
+   * Waits to keep the rate, and then reads {@code length} bytes, or fewer if the file ends. So the
+   * largest frame is not held in memory during its wait. A read that fails repeatedly counts as
+   * damage.
    */
   public byte[] readBytes(Path path, long offset, int length) throws IOException {
+    for (; chargedBytes > 0 && isRunning(); chargedBytes -= READ_BYTES) {
+      Duration duration = Duration.ofSeconds(Math.min(chargedBytes, READ_BYTES));
+      context.threads().sleep(duration.dividedBy(BYTES_PER_SECOND));
+    }
     byte[] bytes;
     try (FileHandle file =
         FileOperations.openStored(context.files(), path, FileSystem.Access.DIRECT)) {
       bytes = file.readBytes(offset, length);
     }
     scrubbedBytes.addAndGet(bytes.length);
-    long chargedBytes = Math.max(bytes.length, MIN_CHARGED_BYTES);
-    for (; chargedBytes > 0 && isRunning(); chargedBytes -= READ_BYTES) {
-      Duration duration = Duration.ofSeconds(Math.min(chargedBytes, READ_BYTES));
-      context.threads().sleep(duration.dividedBy(BYTES_PER_SECOND));
-    }
+    chargedBytes = Math.max(bytes.length, MIN_CHARGED_BYTES);
     return bytes;
   }
 

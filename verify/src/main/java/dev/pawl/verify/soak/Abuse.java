@@ -12,11 +12,18 @@ enum Abuse {
   TIMERS(repeat(64, "(call $timer_set (local.get $i) (i64.const 9000000000000))")),
   EMPTY_OUTPUTS(repeat(256, "(call $emit (i32.const 0) (i32.const 0))")),
   LARGE_OUTPUTS("(call $emit (i32.const 0) (i32.const " + Limits.MAX_PAYLOAD_BYTES + "))"),
+  /** Leaders and followers keep recent small outputs in blocks. */
+  OUTPUT_BLOCKS(repeat(16, "(call $emit (i32.const 0) (i32.const 200))")),
+  /** Each of the stream's 16 modules emits as much as a callback may. */
+  MANY_MODULES(LARGE_OUTPUTS.onMessage.repeat(2)),
   LOG_LINES(repeat(32, "(call $log (i32.const 0) (i32.const 512))")),
   TRAPS("unreachable"),
   ENDLESS_LOOPS("(loop $again (br $again))"),
   LARGE_MESSAGES(""),
+  /** Its binaries, like the configurations below, are the blobs that a tenant can create. */
   LARGE_MODULES(""),
+  /** Each version runs often enough to be compiled, and has much code for that. */
+  NATIVE_CODE("(i32.store (i32.const 0) (i32.load (i32.const 4)))".repeat(5_000)),
   GROWING_UPGRADES("(call $state_resize (i32.const 1))"),
   EVICTIONS("(call $state_resize (i32.const 1))"),
   CONSUMERS("(call $emit (i32.const 0) (i32.const 65536))"),
@@ -24,10 +31,13 @@ enum Abuse {
   STALLED_FRAMES(""),
   LARGE_MEMORIES("(drop (memory.grow (i32.const 239))) (loop $again (br $again))"),
   LARGE_CONFIGURATIONS(""),
+  /** Each stream's module has a configuration of its own, which stays loaded. */
+  MANY_CONFIGURATIONS(""),
   FORWARDS(
       repeat(
           8,
           "(i32.store (i32.const 64) (i32.wrap_i64 (call $random))) (call $send (i32.const 0) (i32.const 8) (i32.const 64) (i32.const 4) (i32.const 0) (i32.const 4096))")),
+  /** Each has a slice, and a source's mark, in every partition. */
   STREAMS("(call $state_resize (i32.const 1))"),
   SOURCES(""),
   SEQUENCES(""),

@@ -112,6 +112,17 @@ final class HostileTenant {
       case LARGE_MESSAGES -> send(producer, streamId, 4, Limits.MAX_PAYLOAD_BYTES);
       case LARGE_OUTPUTS -> send(producer, streamId, 4, 0);
       case LARGE_MODULES -> deploy(admin, abuse);
+      case MANY_MODULES -> {
+        byte[] wasm = WatCompiler.compile(abuse.createWat(0));
+        for (int count = 1; count < Limits.MAX_MODULES_PER_STREAM; count++) {
+          admin.deployModule(tenant, abuse.name(), MODULE + count, wasm, false);
+        }
+        send(producer, streamId, 1, 0);
+      }
+      case NATIVE_CODE -> {
+        send(producer, streamId, 100, 0);
+        deploy(admin, abuse);
+      }
       case GROWING_UPGRADES -> {
         send(producer, streamId, 100, 0);
         deploy(admin, abuse);
@@ -139,10 +150,13 @@ final class HostileTenant {
               .mapToObj(_ -> client.call(Routing.CATALOG_GROUP, new ListStreams(tenant)))
               .toList()
               .forEach(PawlClient::await);
-      case LARGE_CONFIGURATIONS -> {
-        byte[] config = new byte[Limits.MAX_CONFIG_BYTES];
-        random.nextBytes(config);
-        admin.setModuleConfig(tenant, abuse.name(), MODULE, config);
+      case LARGE_CONFIGURATIONS ->
+          admin.setModuleConfig(tenant, abuse.name(), MODULE, createConfig());
+      case MANY_CONFIGURATIONS -> {
+        byte[] wasm = WatCompiler.compile(abuse.createWat(0));
+        for (int count = 0; count < 8; count++) {
+          admin.deployVersion(tenant, "c" + version++, MODULE, wasm, false, createConfig());
+        }
       }
       case STREAMS -> {
         String stream = "s" + version++;
@@ -188,6 +202,12 @@ final class HostileTenant {
           sockets.openSockets(abuse, MODULE);
       default -> send(producer, streamId, 100, 0);
     }
+  }
+
+  private byte[] createConfig() {
+    byte[] config = new byte[Limits.MAX_CONFIG_BYTES];
+    random.nextBytes(config);
+    return config;
   }
 
   private void deploy(Admin admin, Abuse abuse) throws InvalidModuleException {

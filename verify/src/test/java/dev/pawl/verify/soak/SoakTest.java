@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
+import dev.pawl.server.sizing.HeapPlan;
 import dev.pawl.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -16,8 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
 class SoakTest {
-  private static final Pattern UNCHARGED_HEAP = Pattern.compile("of which \\d+ are not charged");
-
   private static SoakRun.Result result;
   private static SoakRun.Result manyLoopsResult;
 
@@ -28,12 +26,13 @@ class SoakTest {
     manyLoopsResult = runSoak(directory, 10);
   }
 
-  /** The default core-count follows the host, and so would the number of loops. */
+  /** The nodes have the documented minimum of memory, at which ten loops get the native tier. */
   private static SoakRun.Result runSoak(Path directory, int coreCount) throws Exception {
     LocalClusterSpec spec =
         LocalClusterSpec.ofNodes(3)
             .withPartitionCount(SoakCommand.DEFAULT_PARTITION_COUNT)
-            .withSetting("memory-mib", Integer.toString(SoakCommand.DEFAULT_MEMORY_MIB))
+            .withSetting(
+                "memory-mib", Integer.toString(HeapPlan.MIN_MEMORY_MIB_PER_LOOP * coreCount))
             .withSetting("core-count", Integer.toString(coreCount));
     try (LocalCluster cluster = LocalCluster.startTemporary(directory, spec)) {
       return new SoakRun(cluster).run(1, Abuse.values().length, Duration.ofSeconds(16));
@@ -47,15 +46,9 @@ class SoakTest {
   }
 
   @Test
-  void nodesWithManyLoopsHaveNoViolationButUnchargedHeap() {
-    assertThat(manyLoopsResult.violations()).allMatch(UNCHARGED_HEAP.asPredicate());
-    assertThat(manyLoopsResult.refusalCounts()).isNotEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(value = "uncharged-loops", message = "are not charged", dependsOnTiming = true)
   void accountsCoverTheHeapOfNodesWithManyLoops() {
-    assertThat(manyLoopsResult.violations()).noneMatch(UNCHARGED_HEAP.asPredicate());
+    assertThat(manyLoopsResult.violations()).isEmpty();
+    assertThat(manyLoopsResult.refusalCounts()).isNotEmpty();
   }
 
   @Test

@@ -19,6 +19,7 @@ public final class NodeMemory {
    * @param outboxBytes the same for the queues of outboxes
    * @param rebuildBytes for rebuilds, replays and queries
    * @param permitCount the permits of each {@link PermitQueue}
+   * @param maxMessageOutputBytes a message whose modules have emitted this much starts no other
    */
   public record Capacities(
       long residentBytes,
@@ -26,7 +27,26 @@ public final class NodeMemory {
       long markBytes,
       long outboxBytes,
       long rebuildBytes,
-      int permitCount) {}
+      int permitCount,
+      long maxMessageOutputBytes) {
+    /** Permits the largest message. */
+    public Capacities(
+        long residentBytes,
+        long maxPinnedBytes,
+        long markBytes,
+        long outboxBytes,
+        long rebuildBytes,
+        int permitCount) {
+      this(
+          residentBytes,
+          maxPinnedBytes,
+          markBytes,
+          outboxBytes,
+          rebuildBytes,
+          permitCount,
+          Long.MAX_VALUE);
+    }
+  }
 
   /** The part of {@code rebuildBytes} for the positions of paused replays. */
   private static final long PAUSED_REPLAY_BYTES = 2 << 20;
@@ -75,6 +95,10 @@ public final class NodeMemory {
     return outputPermits;
   }
 
+  public long getMaxMessageOutputBytes() {
+    return capacities.maxMessageOutputBytes();
+  }
+
   public void addReplicas(int count) {
     replicaCount.addAndGet(count);
   }
@@ -97,9 +121,13 @@ public final class NodeMemory {
     return Math.max(0, capacities.maxPinnedBytes() / 4 * 3 - getPinnedBytes()) / replicaCount.get();
   }
 
-  /** Returns each replica's part of what is free before {@link #getTenantLimitPermille} falls. */
+  /** Returns what is free before {@link #getTenantLimitPermille} falls; may be negative. */
+  public long getFreePinnedBytes() {
+    return capacities.maxPinnedBytes() / 8 * 7 - getPinnedBytes();
+  }
+
   public long getFreeTableBytesPerReplica() {
-    return Math.max(0, capacities.maxPinnedBytes() / 8 * 7 - getPinnedBytes()) / replicaCount.get();
+    return Math.max(0, getFreePinnedBytes()) / replicaCount.get();
   }
 
   public long getOutboxBytes() {

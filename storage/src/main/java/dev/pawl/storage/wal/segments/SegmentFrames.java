@@ -7,12 +7,16 @@ import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /** Reads and verifies a segment's frames in order, without loading the whole file. */
 public final class SegmentFrames {
   public interface ByteSource {
     byte[] readBytes(int offset, int length) throws IOException;
   }
+
+  /** A larger buffer is released before the next read, which may wait for long. */
+  private static final int MAX_REUSED_BYTES = 4 << 20;
 
   private final Path path;
   private final SegmentFormat.Header header;
@@ -67,6 +71,11 @@ public final class SegmentFrames {
       return;
     }
     int keptBytes = Math.max(0, bytesEndOffset - offset);
+    if (bytes.length > MAX_REUSED_BYTES) {
+      int endIndex = bytesEndOffset - bytesOffset;
+      bytes = Arrays.copyOfRange(bytes, endIndex - keptBytes, endIndex);
+      bytesOffset = offset;
+    }
     int readOffset = offset + keptBytes;
     int missingBytes = SegmentFormat.roundUpToBlock(length) - keptBytes;
     byte[] added =
