@@ -1,6 +1,7 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.state.instances.InstanceTable;
+import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.sources.ProducerSequences;
 
 /**
@@ -20,8 +21,12 @@ public final class Prefetcher {
 
   private final ProducerSequences marks;
   private final InstanceTable table;
+  private final Streams streams;
   private final int[] markSlots = new int[CAPACITY];
   private final int[] instanceHashes = new int[CAPACITY];
+  private final int[] usageStreamIds = new int[CAPACITY];
+  private final int[] usageModuleIds = new int[CAPACITY];
+  private int usageCount;
   private int markCount;
   private int instanceCount;
 
@@ -31,6 +36,7 @@ public final class Prefetcher {
 
   public Prefetcher(PartitionState state) {
     marks = state.getMarks();
+    streams = state.getStreams();
     table = state.getInstances().getTable();
   }
 
@@ -55,11 +61,23 @@ public final class Prefetcher {
     }
   }
 
+  /** Adds the counters that change with the size of an instance of the module. */
+  public void addUsage(int streamId, int moduleId) {
+    if (usageCount < CAPACITY) {
+      usageStreamIds[usageCount] = streamId;
+      usageModuleIds[usageCount++] = moduleId;
+    }
+  }
+
   /** Reads what was added since the last call. */
   public void prefetch() {
     int sum = 0;
     for (int index = 0; index < markCount; index++) {
       sum += marks.getStreamId(markSlots[index]);
+    }
+    if (usageCount > 0) {
+      sum += streams.touchUsages(usageStreamIds, usageModuleIds, usageCount);
+      usageCount = 0;
     }
     sink = sum + table.touchInstances(instanceHashes, instanceCount);
     markCount = 0;

@@ -106,7 +106,12 @@ public final class RecordApplier {
       RecordType type = entryCursor.getType();
       switch (type) {
         case SUBJECT -> keyHash = table.computeKeyHash(entryCursor.getKey());
-        case CHECKPOINT -> prefetcher.addInstance(keyHash, entryCursor.getModuleId());
+        case CHECKPOINT -> {
+          prefetcher.addInstance(keyHash, entryCursor.getModuleId());
+          if (!entryCursor.isInPlace()) {
+            prefetcher.addUsage(entryCursor.getStreamId(), entryCursor.getModuleId());
+          }
+        }
         case MARK -> prefetcher.addMark(entryCursor.getStreamId(), entryCursor.getId());
         case FORWARD_MARK -> prefetcher.addMark(-entryCursor.getStreamId(), entryCursor.getId());
         case KEY_SEQUENCE ->

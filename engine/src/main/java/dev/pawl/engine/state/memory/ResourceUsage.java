@@ -50,6 +50,22 @@ public final class ResourceUsage {
     }
   }
 
+  /**
+   * Reads modules' usages with their streams' and tenants', one level at a time so that the cache
+   * misses overlap. It overwrites {@code usages}, and returns a value from them.
+   */
+  public static int touchAll(ResourceUsage[] usages) {
+    long sum = 0;
+    for (int level = 0; level < 3; level++) {
+      for (int index = 0; index < usages.length; index++) {
+        ResourceUsage usage = usages[index];
+        sum += usage.get(Resource.STATE_BYTES);
+        usages[index] = usage.parent == null ? usage : usage.parent;
+      }
+    }
+    return (int) sum;
+  }
+
   /** Takes all amounts out of this usage and its ancestors. */
   public void clear() {
     for (Resource resource : RESOURCES) {

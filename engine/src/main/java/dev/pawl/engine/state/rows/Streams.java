@@ -113,6 +113,20 @@ public final class Streams implements RowKind {
     return stream;
   }
 
+  /** Reads the first {@code count} streams and modules' usages, and returns a value from them. */
+  public int touchUsages(int[] streamIds, int[] moduleIds, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      StreamState stream = streamsById.get(streamIds[index]);
+      sum += stream == null ? 0 : stream.getTenantId();
+    }
+    ResourceUsage[] usages = new ResourceUsage[count];
+    for (int index = 0; index < count; index++) {
+      usages[index] = usagesByModuleId.getOrDefault(moduleIds[index], NO_USAGE);
+    }
+    return sum + ResourceUsage.touchAll(usages);
+  }
+
   /** The rows of keys' sequences count as the instances of a module with a negative id. */
   public static boolean isSequenceOwnerId(int moduleId) {
     return moduleId < 0;
