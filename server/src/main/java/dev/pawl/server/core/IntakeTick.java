@@ -39,7 +39,10 @@ final class IntakeTick {
   private static final double SCALE_STEP = 0.02;
 
   private static final double LATE_FRACTION = 0.01;
-  private static final double MIN_SCALE = 0.5;
+  private static final double INITIAL_SCALE = 0.5;
+
+  /** With expensive callbacks, running a tick's messages takes most of the interval again. */
+  private static final double MIN_SCALE = 0.25;
 
   /**
    * The fraction of an interval between the ticks of consecutive node ids. Nodes on one machine
@@ -55,7 +58,7 @@ final class IntakeTick {
   private final LongAdder burstBytes = new LongAdder();
   private double bytesPerSecond;
   private double burstsPerSecond;
-  private double scale = MIN_SCALE;
+  private double scale = INITIAL_SCALE;
   private volatile long intervalNanos;
 
   IntakeTick(TickConfig config, int nodeId, long nowNanos) {

@@ -80,9 +80,9 @@ class IntakeQueueTest {
   }
 
   @Test
-  void lateAnswersHalveTheIntervalUntilAnswersAreTimelyAgain() {
+  void lateAnswersQuarterTheIntervalUntilAnswersAreTimelyAgain() {
     addLoad(10_000, MILLISECOND, IntakeTick.LATE_NANOS + 1);
-    assertThat(getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS / 2);
+    assertThat(getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS / 4);
     addLoad(10_000, MILLISECOND, IntakeTick.LATE_NANOS);
     assertThat(getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS);
   }
