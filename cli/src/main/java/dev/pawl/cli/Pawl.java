@@ -59,6 +59,7 @@ public final class Pawl {
           VerifyCommand.class,
           TenantCommand.class,
           TokenCommand.class,
+          AuditLogCommand.class,
           ModuleCommand.class,
           StreamCommand.class,
           SendCommand.class,

@@ -51,6 +51,15 @@ final class TokenCommand {
         description = "Its lifetime, such as 12h or 90d (default: until it is revoked).")
     private @Nullable Duration lifetime;
 
+    @Option(names = "--name", paramLabel = "NAME", description = "Its name in the audit log.")
+    private @Nullable String name;
+
+    @Option(
+        names = "--stream",
+        paramLabel = "STREAM",
+        description = "The only stream of TENANT that it reaches. It cannot change modules.")
+    private @Nullable String stream;
+
     @Override
     public void validateArguments() {
       if (reachesAllTenants == (tenant != null)) {
@@ -60,7 +69,7 @@ final class TokenCommand {
 
     @Override
     public void run(PawlClient client, Printer printer) {
-      IssuedToken issued = client.getAdmin().createToken(tenant, role, lifetime);
+      IssuedToken issued = client.getAdmin().createToken(tenant, role, lifetime, name, stream);
       printer.printRecord(Rows.describeToken(issued.token()).add("token", issued.secret()));
     }
   }

@@ -690,8 +690,7 @@ class BackupRacesTest {
               .map(
                   hash ->
                       new SavedToken(
-                          new Token(
-                              hash.substring(48), "acme", Principal.Role.SEND, 0, null, false),
+                          new Token(hash.substring(48), "acme", Principal.Role.SEND, 0, null),
                           hash))
               .toList();
       access.callCatalog(new RestoreObjects(firstTenantId, List.of(), List.of(), tokens));

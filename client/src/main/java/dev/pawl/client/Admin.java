@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.client.internal.admin.AuditAdmin;
 import dev.pawl.client.internal.admin.CatalogCaller;
 import dev.pawl.client.internal.admin.DeadLetterRemoval;
 import dev.pawl.client.internal.admin.HistoryAdmin;
@@ -25,6 +26,7 @@ import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.AddPartitions;
+import dev.pawl.protocol.CatalogRequest.AuditPage;
 import dev.pawl.protocol.CatalogRequest.ClusterUpgraded;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -33,6 +35,7 @@ import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
+import dev.pawl.protocol.CatalogRequest.ListAuditEntries;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
@@ -55,6 +58,7 @@ import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Ledger.KeyDigest;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.PartitionRequest;
@@ -74,13 +78,16 @@ import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.Utf8;
 import dev.pawl.protocol.frames.Etag;
+import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.InstanceQuery;
@@ -314,7 +321,37 @@ public final class Admin {
   /** Creates a token that expires after {@code lifetime}, unless that is null. */
   public IssuedToken createToken(
       @Nullable String tenant, Principal.Role role, @Nullable Duration lifetime) {
-    return tokens.createToken(tenant, role, lifetime);
+    return createToken(tenant, role, lifetime, null, null);
+  }
+
+  /** See {@link Token} for {@code name} and {@code stream}, which may be null. */
+  public IssuedToken createToken(
+      @Nullable String tenant,
+      Principal.Role role,
+      @Nullable Duration lifetime,
+      @Nullable String name,
+      @Nullable String stream) {
+    return tokens.createToken(tenant, role, lifetime, name, stream);
+  }
+
+  /**
+   * Lists a tenant's audit log, oldest first. With a null tenant, it lists each log that the token
+   * can reach in turn, starting with the cluster's.
+   */
+  public List<AuditEntry> listAuditEntries(@Nullable String tenant) {
+    List<AuditEntry> entries = new ArrayList<>();
+    new AuditAdmin(catalog).forEachEntry(tenant, entries::add);
+    return entries;
+  }
+
+  public AuditPage readAuditPage(ListAuditEntries request) {
+    return catalog.call(request);
+  }
+
+  /** Returns the keyed hash that stands for a stream's key in the audit log. */
+  public String computeKeyHash(int streamId, String key) {
+    Partitioner partitioner = client.getStreamRouting(streamId).partitioner();
+    return KeyDigest.compute(partitioner, streamId, Utf8.encode(key, "the key")).formatHex();
   }
 
   public List<Token> listTokens(@Nullable String tenant) {

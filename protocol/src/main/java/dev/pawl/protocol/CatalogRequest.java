@@ -10,6 +10,7 @@ import static dev.pawl.protocol.Principal.Role.SEND;
 
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.frames.TokenSecrets;
+import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.ConnectorBinding.SinkName;
@@ -107,11 +108,26 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    *
    * @param secret from {@link TokenSecrets}. The catalog keeps only its hash, so it could not give
    *     a secret of its own to a retry
+   * @param name see {@link Token}
+   * @param stream see {@link Token}
    */
   @Operation(roles = ADMIN, effect = CHANGE, awaitsEarlierChanges = false)
   record CreateToken(
-      @Nullable String tenant, Principal.Role role, String secret, @Nullable Long lifetimeMillis)
+      @Nullable String tenant,
+      Principal.Role role,
+      String secret,
+      @Nullable Long lifetimeMillis,
+      @Nullable String name,
+      @Nullable String stream)
       implements CatalogRequest<Token>, TenantChange {
+    public CreateToken(
+        @Nullable String tenant,
+        Principal.Role role,
+        String secret,
+        @Nullable Long lifetimeMillis) {
+      this(tenant, role, secret, lifetimeMillis, null, null);
+    }
+
     /** Creates a token that does not expire. */
     public CreateToken(@Nullable String tenant, Principal.Role role, String secret) {
       this(tenant, role, secret, null);
@@ -155,6 +171,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * @param expiresAtMillis null if it does not expire
    * @param isSuspended whether it is refused until {@link ResumeTokens}, because its restore could
    *     not tell whether it had been revoked
+   * @param name what the audit log shows beside the id; it need not be unique
+   * @param stream see {@link Principal}
    */
   record Token(
       String id,
@@ -162,18 +180,20 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       Principal.Role role,
       long createdAtMillis,
       @Nullable Long expiresAtMillis,
-      boolean isSuspended) {
+      boolean isSuspended,
+      @Nullable String name,
+      @Nullable String stream) {
     public Token(
         String id,
         @Nullable String tenant,
         Principal.Role role,
         long createdAtMillis,
         @Nullable Long expiresAtMillis) {
-      this(id, tenant, role, createdAtMillis, expiresAtMillis, false);
+      this(id, tenant, role, createdAtMillis, expiresAtMillis, false, null, null);
     }
 
     public Token withSuspension(boolean suspends) {
-      return new Token(id, tenant, role, createdAtMillis, expiresAtMillis, suspends);
+      return new Token(id, tenant, role, createdAtMillis, expiresAtMillis, suspends, name, stream);
     }
   }
 
@@ -539,6 +559,30 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record RecordErasure(int streamId, byte[] key, long nonce, long order)
       implements CatalogRequest<Done> {}
+
+  /**
+   * Adds to the audit log a change that a partition or a node has made. Only nodes may send it.
+   *
+   * @param tenantId whose log gets it, or {@link Principal#ALL_TENANTS} for the cluster's
+   * @param changeId the same in every report of the change, or null for a step of a command whose
+   *     equal reports within a minute make one entry
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record RecordChange(int tenantId, @Nullable Long changeId, AuditEntry.Change change)
+      implements CatalogRequest<Done> {}
+
+  /**
+   * Lists the audit log of a tenant or, with a null tenant, all that the token can reach.
+   *
+   * @param afterTenantId 0 for the first page
+   * @param afterNumber 0 for the first page
+   */
+  @Operation(roles = ADMIN, effect = NONE)
+  record ListAuditEntries(@Nullable String tenant, int afterTenantId, long afterNumber)
+      implements CatalogRequest<AuditPage> {}
+
+  /** Entries by tenant and number. {@code lastTenantId} is that of the last entry. */
+  record AuditPage(List<AuditEntry> entries, int lastTenantId, boolean hasMore) {}
 
   /** {@code pageToken} is empty for the first page. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)

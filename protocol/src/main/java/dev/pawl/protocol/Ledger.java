@@ -28,6 +28,11 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
           partitioner.computeKeyHash(streamId, key, 0, key.length),
           partitioner.computeSecondKeyHash(streamId, key, 0, key.length));
     }
+
+    /** Returns the form that the audit log shows. */
+    public String formatHex() {
+      return "%016x%016x".formatted(firstHash, secondHash);
+    }
   }
 
   /** Identifies a stream's name, and its hash function, which a later namesake does not share. */

@@ -1,11 +1,14 @@
 package dev.pawl.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a connection's token permits.
  *
  * @param tenantId the only tenant that it may reach, or {@link #ALL_TENANTS}
+ * @param stream the name of the only stream of that tenant that it may reach, or null for all
  */
-public record Principal(int tenantId, Role role) {
+public record Principal(int tenantId, Role role, @Nullable String stream) {
   public static final int ALL_TENANTS = 0;
 
   /** An administrator of the whole cluster. */
@@ -23,8 +26,24 @@ public record Principal(int tenantId, Role role) {
     CONSUME
   }
 
+  public Principal(int tenantId, Role role) {
+    this(tenantId, role, null);
+  }
+
+  /** Returns whether it reaches a whole tenant, which a stream's token never does. */
   public boolean canReach(int otherTenantId) {
-    return tenantId == ALL_TENANTS || tenantId == otherTenantId;
+    return stream == null && (tenantId == ALL_TENANTS || tenantId == otherTenantId);
+  }
+
+  public boolean canReach(StreamDefinition other) {
+    return stream == null
+        ? canReach(other.tenantId())
+        : tenantId == other.tenantId() && stream.equals(other.name());
+  }
+
+  /** For a lookup that reveals nothing of the tenant's other streams. */
+  public Principal widenToTenant() {
+    return new Principal(tenantId, role);
   }
 
   public boolean hasRole(Role required) {
@@ -37,8 +56,15 @@ public record Principal(int tenantId, Role role) {
   public void require(Role required, int requiredTenantId) {
     if (!canReach(requiredTenantId)) {
       throw new PawlException(
-          ErrorCode.PERMISSION_DENIED, "the request is outside the tenant of this token");
+          ErrorCode.PERMISSION_DENIED,
+          "the request is outside the %s of this token"
+              .formatted(stream == null ? "tenant" : "stream"));
     }
+    requireRole(required);
+  }
+
+  /** Like {@link #require}, for a caller that checks the scope by itself. */
+  public void requireRole(Role required) {
     if (!hasRole(required)) {
       throw new PawlException(
           ErrorCode.PERMISSION_DENIED,

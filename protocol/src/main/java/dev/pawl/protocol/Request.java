@@ -39,8 +39,11 @@ public sealed interface Request<R extends Record>
   /** Like {@link #authorize}, for a request that is not decoded yet. */
   static void authorizeOperation(Operation operation, Principal principal) {
     Role[] roles = operation.roles();
-    principal.require(
-        Arrays.stream(roles).filter(principal::hasRole).findAny().orElse(roles[0]),
-        operation.isClusterWide() ? Principal.ALL_TENANTS : principal.tenantId());
+    Role role = Arrays.stream(roles).filter(principal::hasRole).findAny().orElse(roles[0]);
+    if (operation.isClusterWide()) {
+      principal.require(role, Principal.ALL_TENANTS);
+    } else {
+      principal.requireRole(role);
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.pawl.control.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.control.catalog.Row.AuditRow;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
@@ -82,6 +83,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, TreePSet<Integer>> streamIdsByBinary = TreePMap.empty();
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
   private ConnectorBindings connectorBindings = ConnectorBindings.EMPTY;
+  private AuditLog auditLog = AuditLog.EMPTY;
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
   private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false, 0);
@@ -115,6 +117,7 @@ public final class Catalog implements Definitions {
     streamIdsByBinary = base.streamIdsByBinary;
     subscriptions = base.subscriptions;
     connectorBindings = base.connectorBindings;
+    auditLog = base.auditLog;
     replacedDefaults = base.replacedDefaults;
     defaultQuotas = base.defaultQuotas;
     restores = base.restores;
@@ -262,6 +265,10 @@ public final class Catalog implements Definitions {
     return tenantsByName.get(name);
   }
 
+  public @Nullable TenantRow findTenant(int tenantId) {
+    return tenants.get(tenantId);
+  }
+
   /** Returns every stream, ordered by tenant and name. */
   public Collection<StreamRow> getStreams() {
     return streamsByPath.values().stream().map(this::omitReplacedDefault).toList();
@@ -358,6 +365,10 @@ public final class Catalog implements Definitions {
                                         module.isActive(it)
                                             && it.listBinaryHashes().contains(sha256)))
                     .map(module -> getPath(stream.tenant(), stream.name()) + "/" + module.name()));
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
   }
 
   public ConnectorBindings getConnectorBindings() {
@@ -557,6 +568,7 @@ public final class Catalog implements Definitions {
             binaries.values(),
             subscriptions.values(),
             connectorBindings.getRows(),
+            auditLog.streamRowsAfter(0, 0).toList(),
             recentChanges.getRows())
         .flatMap(Collection::stream);
   }
@@ -585,6 +597,7 @@ public final class Catalog implements Definitions {
       case BinaryRow row -> binaries = update(binaries, row.sha256(), row, mutation);
       case SubscriptionRow row ->
           subscriptions = update(subscriptions, row.subscription().name(), row, mutation);
+      case AuditRow row -> auditLog = auditLog.apply(row, mutation.isDeletion());
       case ConnectorRow row ->
           connectorBindings = connectorBindings.apply(row, mutation.isDeletion());
       case TenantRow row -> {

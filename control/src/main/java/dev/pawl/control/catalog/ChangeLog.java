@@ -55,6 +55,7 @@ final class ChangeLog {
           Row.TokenRow _,
           Row.RevocationsRow _,
           Row.LedgerRow _,
+          Row.AuditRow _,
           Row.BinaryRow _,
           Row.ConnectorRow _ ->
           this;

@@ -31,6 +31,7 @@ public sealed interface Row
         Row.TokenRow,
         Row.RevocationsRow,
         Row.LedgerRow,
+        Row.AuditRow,
         Row.BinaryRow,
         Row.SubscriptionRow,
         Row.ReplacedDefaultsRow,
@@ -56,6 +57,7 @@ public sealed interface Row
       case TokenRow token -> "token/" + token.token().id();
       case RevocationsRow revocations -> "revocations/" + revocations.scope();
       case LedgerRow row -> row.entry().getKey();
+      case AuditRow row -> "audit/" + row.tenantId() + "/" + row.number();
       case BinaryRow binary -> "binary/" + binary.sha256();
       case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
       case ReplacedDefaultsRow _ -> "replaced-defaults";
@@ -78,6 +80,7 @@ public sealed interface Row
       case ChangeRow change ->
           new ChangeRow(change.version(), change.nonce(), Bytes.EMPTY, null, 0, 0, 0);
       case RevocationsRow revocations -> new RevocationsRow(revocations.scope(), 0, "", 0, "");
+      case AuditRow row -> new AuditRow(row.tenantId(), row.number(), 0, 0, Bytes.EMPTY);
       default -> this;
     };
   }
@@ -280,6 +283,16 @@ public sealed interface Row
 
   /** An erased key or an eviction. The ledger's revoked tokens are {@link RevocationsRow}s. */
   record LedgerRow(Ledger.Entry entry) implements Row {}
+
+  /**
+   * An entry of the {@link AuditLog}.
+   *
+   * @param tenantId 0 in the cluster's log
+   * @param changeId shows that a repeated report is of this change
+   * @param change an encoded {@code AuditEntry.Change}, which takes less memory than its strings
+   */
+  record AuditRow(int tenantId, long number, long timeMillis, long changeId, byte[] change)
+      implements Row {}
 
   /** See {@link ConnectorBindings}. */
   record ConnectorRow(ConnectorBinding binding) implements Row {}

@@ -1,5 +1,6 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.control.catalog.Row.AuditRow;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
@@ -184,6 +185,7 @@ public final class Transaction {
         case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
         case NodeRow _, Assignment _, TakeoverRow _ -> hasRouting = true;
         case CountersRow _,
+            AuditRow _,
             BinaryRow _,
             CertificatesRow _,
             ChangeRow _,
@@ -221,7 +223,7 @@ public final class Transaction {
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case Assignment assignment ->
           !before.isEmpty() && assignment.groupId() > before.getPartitionCount();
-      case ClusterRow _, CountersRow _, NodeRow _, ConnectorRow _ -> false;
+      case ClusterRow _, CountersRow _, NodeRow _, ConnectorRow _, AuditRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;
     };
@@ -235,7 +237,7 @@ public final class Transaction {
       case ReplacedDefaultsRow _ -> true;
       case TakeoverRow _ -> false;
       case LossesRow _, IncarnationsRow _, LedgerRow _, CertificatesRow _ -> false;
-      case ConnectorRow _ -> false;
+      case ConnectorRow _, AuditRow _ -> false;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, TokenRow _, RestoresRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;
@@ -268,6 +270,9 @@ public final class Transaction {
     catalog = catalog.apply(List.of(mutation));
     if (mutation.row() instanceof StreamRow stream) {
       deleteUnreferencedBinaries(previous.findStreamRow(stream.definition().id()));
+    }
+    if (mutation.row() instanceof TenantRow tenant && mutation.isDeletion()) {
+      catalog.getAuditLog().getRows(tenant.id()).forEach(this::delete);
     }
     ConnectorBindings.followMutation(this, previous, mutation);
   }

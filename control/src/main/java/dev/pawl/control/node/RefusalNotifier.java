@@ -1,12 +1,12 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.node.Definitions;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Tells every node of the refusals that partitions do not see, so that their timers wait for the
@@ -25,7 +26,7 @@ public final class RefusalNotifier {
   private static final long ROUND_MILLIS = 100;
   private static final int MAX_SCOPES_PER_ROUND = 1_000;
 
-  private final Supplier<Definitions> catalog;
+  private final Supplier<Catalog> catalog;
   private final Consumer<HoldTimers> broadcaster;
   private final Timers timers;
   private final Executor controlExecutor;
@@ -38,7 +39,7 @@ public final class RefusalNotifier {
 
   /** {@code broadcaster} sends a notice to every node, on the control loop. */
   public RefusalNotifier(
-      Supplier<Definitions> catalog,
+      Supplier<Catalog> catalog,
       Consumer<HoldTimers> broadcaster,
       Timers timers,
       Executor controlExecutor) {
@@ -56,13 +57,25 @@ public final class RefusalNotifier {
     if (!sender.hasRole(Principal.Role.SEND)) {
       return;
     } else if (streamId == PartitionRequest.ALL_STREAMS) {
-      queueScope(new RefusalScope(sender.tenantId(), streamId));
+      if (sender.stream() == null) {
+        queueScope(new RefusalScope(sender.tenantId(), streamId));
+      } else {
+        reportRefusalOfOwnStream(sender);
+      }
       return;
     }
     StreamDefinition stream = catalog.get().findStream(streamId);
-    if (stream != null && sender.canReach(stream.tenantId())) {
+    if (stream != null && sender.canReach(stream)) {
       queueScope(new RefusalScope(stream.tenantId(), streamId));
     }
+  }
+
+  private void reportRefusalOfOwnStream(Principal sender) {
+    Catalog current = catalog.get();
+    Stream.ofNullable(current.findTenant(sender.tenantId()))
+        .flatMap(tenant -> current.getStreams(tenant).stream())
+        .filter(row -> sender.canReach(row.definition()))
+        .forEach(row -> queueScope(new RefusalScope(sender.tenantId(), row.definition().id())));
   }
 
   /** Queues {@code scope} without a check of its origin. Thread-safe. */

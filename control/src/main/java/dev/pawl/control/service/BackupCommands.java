@@ -219,6 +219,9 @@ final class BackupCommands {
     if (saved.token().isSuspended()) {
       requireFeature(ClusterFeature.RESTORE_LEDGER);
     }
+    if (saved.token().stream() != null) {
+      requireFeature(ClusterFeature.AUDIT_LOG);
+    }
     String tenant = saved.token().tenant();
     int tenantId = tenant == null ? Principal.ALL_TENANTS : getRestoringTenant(tenant).id();
     if (transaction.getCatalog().findToken(saved.token().id()) == null

@@ -2,6 +2,8 @@ package dev.pawl.control.service;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.control.audit.AuditCommands;
+import dev.pawl.control.audit.ChangeDescriber;
 import dev.pawl.control.blob.BlobMigration;
 import dev.pawl.control.blob.BlobStager;
 import dev.pawl.control.catalog.Catalog;
@@ -49,6 +51,7 @@ import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.CatalogRequest.GetDefaultQuotas;
 import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
+import dev.pawl.protocol.CatalogRequest.ListAuditEntries;
 import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
@@ -59,6 +62,7 @@ import dev.pawl.protocol.CatalogRequest.ListWebhooks;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.ReadLedger;
+import dev.pawl.protocol.CatalogRequest.RecordChange;
 import dev.pawl.protocol.CatalogRequest.RecordErasure;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
 import dev.pawl.protocol.CatalogRequest.ReleaseSourceStart;
@@ -78,6 +82,7 @@ import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;
 import dev.pawl.protocol.CatalogRequest.SetWebhook;
+import dev.pawl.protocol.CatalogRequest.TenantChange;
 import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -90,6 +95,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.values.AuditEntry.Actor;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
 import java.util.List;
@@ -156,7 +162,7 @@ public final class CatalogService {
     rounds = new RevisionRounds(writer, barrier);
     revisionPropagator =
         new RevisionPropagator(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
-    changes = new ChangeExecutor(writer, revisionPropagator);
+    changes = new ChangeExecutor(writer, revisionPropagator, clock);
     this.stager = stager;
     binaries = new BinaryRequests(writer, stager, changes);
     new BlobMigration(writer, stager).start(timers);
@@ -174,7 +180,16 @@ public final class CatalogService {
   public void onRequest(
       Responder responder, CatalogRequest<?> request, @Nullable ChangeId changeId) {
     Principal principal = responder.getPrincipal();
-    if (request.getOperation().effect() == Operation.Effect.IDEMPOTENT) {
+    if (principal.stream() != null && request instanceof TenantChange) {
+      // A module can send to every stream of its tenant.
+      responder.fail(
+          ErrorCode.PERMISSION_DENIED,
+          "a token for one stream cannot change modules, streams or tokens");
+      return;
+    } else if (request instanceof RecordChange && !responder.isFromPeer()) {
+      responder.fail(ErrorCode.PERMISSION_DENIED, "only a node may write to the audit log");
+      return;
+    } else if (request.getOperation().effect() == Operation.Effect.IDEMPOTENT) {
       onIdempotentRequest(responder, request);
       return;
     }
@@ -186,7 +201,9 @@ public final class CatalogService {
       // Only an administrator makes a change, or uses up the tenant's rate of changes with one.
       writer.answerQuery(responder, transaction -> execute(transaction, responder, request));
     } else {
-      onChange(new Attempt(responder, request, changeId));
+      Actor actor =
+          new ChangeDescriber(writer.getCatalog()).findActor(responder.session().findTokenId());
+      onChange(new Attempt(responder, request, changeId, actor));
     }
   }
 
@@ -346,6 +363,9 @@ public final class CatalogService {
       case ExportCatalog _ -> backups.exportCatalog();
       case RecordErasure erasure ->
           new LedgerCommands(transaction).recordErasure(erasure, clock.getEpochMillis());
+      case RecordChange report ->
+          new AuditCommands(transaction, clock.getEpochMillis()).recordReport(report);
+      case ListAuditEntries list -> tenants.listAuditEntries(list);
       case ReadLedger(String pageToken) ->
           new LedgerCommands(transaction).readLedger(pageToken, clock.getEpochMillis());
       case FindBlobUses(List<String> hashes) -> stager.findUses(transaction.getCatalog(), hashes);
@@ -362,7 +382,7 @@ public final class CatalogService {
     CountersRow counters = catalog.getCounters();
     Optional<StreamDefinition> stream =
         Optional.ofNullable(catalog.findStream(begin.tenant(), begin.stream()))
-            .filter(found -> principal.canReach(found.tenantId()));
+            .filter(found -> principal.canReach(found));
     return new ChangeId(
         random.nextLong(),
         counters.version(),

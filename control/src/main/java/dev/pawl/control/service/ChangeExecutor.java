@@ -1,5 +1,6 @@
 package dev.pawl.control.service;
 
+import dev.pawl.control.audit.AuditCommands;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.EpochStart;
@@ -18,6 +19,8 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.values.AuditEntry.Actor;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ConnectorBinding.UsedName;
 import dev.pawl.protocol.wire.Bytes;
@@ -28,20 +31,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each change to the catalog once, on the control loop. The result, a refusal included,
- * commits in the same entry as the change, and every attempt gets it once it is in force.
+ * commits in the same entry as the change and its audit entry, and every attempt gets it once it is
+ * in force.
  */
 final class ChangeExecutor {
   /** One attempt of a change. */
-  record Attempt(Responder responder, CatalogRequest<?> request, ChangeId changeId) {
+  record Attempt(Responder responder, CatalogRequest<?> request, ChangeId changeId, Actor actor) {
     Attempt withResponder(Responder other) {
-      return new Attempt(other, request, changeId);
+      return new Attempt(other, request, changeId, actor);
     }
   }
 
   private final CatalogWriter writer;
   private final RevisionPropagator revisionPropagator;
+  private final Clock clock;
 
-  ChangeExecutor(CatalogWriter writer, RevisionPropagator revisionPropagator) {
+  ChangeExecutor(CatalogWriter writer, RevisionPropagator revisionPropagator, Clock clock) {
+    this.clock = clock;
     this.writer = writer;
     this.revisionPropagator = revisionPropagator;
   }
@@ -99,6 +105,8 @@ final class ChangeExecutor {
                   awaitedVersion, null, responder, () -> responder.fail(failure)));
       return;
     }
+    new AuditCommands(transaction, clock.getEpochMillis())
+        .recordRefusal(responder.getPrincipal(), attempt.actor(), attempt.request(), failure);
     ChangeRow row =
         writer
             .getCatalog()
@@ -128,6 +136,10 @@ final class ChangeExecutor {
       Record result = command.apply(transaction);
       versionedModuleId = findVersionedModuleId(attempt.request(), result);
       requireWithinBound(transaction);
+      if (transaction.getSizeBytes() > 0) {
+        new AuditCommands(transaction, clock.getEpochMillis())
+            .recordSuccess(writer.getCatalog(), attempt.actor(), attempt.request(), result);
+      }
       RecordCodec.write(reply, result.getClass(), result);
     } catch (PawlException e) {
       refuse(attempt, e.toFailure());

@@ -29,7 +29,8 @@ public final class Checks {
   /** Finds a stream for a token of any role. */
   public static StreamRow getStream(
       Catalog catalog, Principal principal, String tenant, String stream) {
-    getTenant(catalog, principal, tenant);
+    getTenant(
+        catalog, stream.equals(principal.stream()) ? principal.widenToTenant() : principal, tenant);
     requireName("stream", stream);
     StreamRow row = catalog.findStreamRow(tenant, stream);
     if (row == null) {
@@ -42,7 +43,7 @@ public final class Checks {
 
   static StreamRow getStream(Catalog catalog, Principal principal, int streamId) {
     StreamRow row = catalog.findStreamRow(streamId);
-    if (row == null || !principal.canReach(row.definition().tenantId())) {
+    if (row == null || !principal.canReach(row.definition())) {
       throw new PawlException(ErrorCode.NOT_FOUND, "stream " + streamId + " does not exist");
     }
     return row;

@@ -405,11 +405,11 @@ final class ModuleCommands {
     Collection<StreamRow> rows =
         tenant == null
             ? catalog.getStreams()
-            : catalog.getStreams(Checks.getTenant(catalog, principal, tenant));
+            : catalog.getStreams(Checks.getTenant(catalog, principal.widenToTenant(), tenant));
     return new Streams(
         rows.stream()
             .map(StreamRow::definition)
-            .filter(stream -> principal.canReach(stream.tenantId()))
+            .filter(stream -> principal.canReach(stream))
             .filter(stream -> !catalog.isRestoring(stream.id()))
             .toList());
   }

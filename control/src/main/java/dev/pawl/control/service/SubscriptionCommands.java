@@ -37,7 +37,7 @@ final class SubscriptionCommands {
     if (subscription != null && !replacesDefault) {
       return subscription;
     }
-    principal.require(Principal.Role.ADMIN, principal.tenantId());
+    principal.requireRole(Principal.Role.ADMIN);
     if (replacesDefault && name.equals(Subscription.DEFAULT_NAME)) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "a subscription that replaces 'default' needs another name");

@@ -1,5 +1,6 @@
 package dev.pawl.control.service;
 
+import dev.pawl.control.audit.AuditCommands;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.PartitionSet;
 import dev.pawl.control.catalog.Row.DefaultQuotasRow;
@@ -8,7 +9,9 @@ import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.protocol.CatalogRequest.AuditPage;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.ListAuditEntries;
 import dev.pawl.protocol.CatalogRequest.ReleasedStreams;
 import dev.pawl.protocol.CatalogRequest.ResumeTokens;
 import dev.pawl.protocol.CatalogRequest.ResumedTokens;
@@ -24,6 +27,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.TokenSecrets;
+import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import java.time.Duration;
@@ -94,7 +98,7 @@ final class TenantCommands {
   }
 
   TenantPartitions listPartitions(String name) {
-    TenantRow tenant = Checks.getTenant(catalog, principal, name);
+    TenantRow tenant = Checks.getTenant(catalog, principal.widenToTenant(), name);
     BitSet present = catalog.getTenantPartitions(tenant.id());
     PartitionSet former = tenant.formerPartitions();
     BitSet withTotals =
@@ -106,7 +110,7 @@ final class TenantCommands {
   Tenants listTenants() {
     return new Tenants(
         catalog.getTenants().stream()
-            .filter(tenant -> principal.canReach(tenant.id()))
+            .filter(tenant -> principal.widenToTenant().canReach(tenant.id()))
             .map(TenantCommands::describe)
             .toList());
   }
@@ -184,15 +188,39 @@ final class TenantCommands {
             request.tenant(),
             request.role(),
             nowMillis,
-            lifetimeMillis == null ? null : nowMillis + lifetimeMillis);
+            lifetimeMillis == null ? null : nowMillis + lifetimeMillis,
+            /* isSuspended= */ false,
+            request.name(),
+            request.stream());
+    requireValidLabels(token);
     if (!TokenSecrets.isWellFormed(request.secret()) || catalog.findToken(token.id()) != null) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the secret is malformed or not random");
     }
     if (creatorId != null) {
       requireWithinLifetime(token, catalog.findToken(creatorId), nowMillis);
     }
-    transaction.put(new TokenRow(token, tenantId, secretSha256));
+    transaction.put(
+        new TokenRow(token, tenantId, Secrets.bindToStream(secretSha256, token.stream())));
     return token;
+  }
+
+  private void requireValidLabels(Token token) {
+    if (token.name() != null) {
+      Checks.requireFeature(catalog, ClusterFeature.AUDIT_LOG, "a token's name");
+      Checks.requireName("token", token.name());
+      if (token.name().equals(AuditEntry.Actor.OPERATOR.tokenName())) {
+        throw new PawlException(
+            ErrorCode.INVALID_ARGUMENT, "the token name " + token.name() + " is reserved");
+      }
+    }
+    if (token.stream() != null) {
+      Checks.requireFeature(catalog, ClusterFeature.AUDIT_LOG, "a token for one stream");
+      Checks.requireName("stream", token.stream());
+      if (token.tenant() == null) {
+        throw new PawlException(
+            ErrorCode.INVALID_ARGUMENT, "a token for one stream needs that stream's tenant");
+      }
+    }
   }
 
   /** Otherwise the holder of an expiring token could keep its rights for ever. */
@@ -271,6 +299,13 @@ final class TenantCommands {
             .filter(row -> principal.canReach(row.tenantId()))
             .map(TokenRow::token)
             .toList());
+  }
+
+  AuditPage listAuditEntries(ListAuditEntries request) {
+    int tenantId = request.tenant() == null ? principal.tenantId() : getTenantId(request.tenant());
+    principal.require(Principal.Role.ADMIN, tenantId);
+    Checks.requireFeature(catalog, ClusterFeature.AUDIT_LOG, "the audit log");
+    return AuditCommands.listEntries(catalog, tenantId, request);
   }
 
   private int getTenantId(@Nullable String tenant) {

@@ -22,6 +22,8 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.time.Clock;
+import dev.pawl.protocol.values.AuditEntry.Actor;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.StoreReader;
@@ -104,9 +106,9 @@ class EntrySizeTest implements CatalogMachine.Listener {
     ClientSession session = createStub(ClientSession.class, (_, _, _) -> Principal.OPERATOR);
     var attempt =
         new ChangeExecutor.Attempt(
-            new Responder(session, 1, 0), new RemoveTenant("acme"), changeId);
+            new Responder(session, 1, 0), new RemoveTenant("acme"), changeId, Actor.OPERATOR);
 
-    new ChangeExecutor(writer, null)
+    new ChangeExecutor(writer, null, createStub(Clock.class, (_, _, _) -> 0L))
         .execute(
             attempt,
             transaction -> {

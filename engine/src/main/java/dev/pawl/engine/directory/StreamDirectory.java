@@ -241,7 +241,7 @@ public final class StreamDirectory {
   /** Returns a stream after checking access. Another tenant's stream looks like a missing one. */
   public ActiveStream authorize(int streamId, Principal principal) {
     ActiveStream stream = get(streamId);
-    if (!principal.canReach(stream.tenant().getId())) {
+    if (!principal.canReach(stream.definition())) {
       throw explainMissing(streamId).toException();
     } else if (getDefinitions().isRestoring(streamId)) {
       throw new PawlException(ErrorCode.UNAVAILABLE, "stream " + streamId + " is being restored");

@@ -141,7 +141,7 @@ final class Intake {
    */
   void onSend(ClientSession session, byte[] frame) {
     Principal principal = session.getPrincipal();
-    principal.require(Role.SEND, principal.tenantId());
+    principal.requireRole(Role.SEND);
     directory.requireRevision(0);
     prefetcher.prefetchBytes(frame, frame.length);
     arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
@@ -253,7 +253,7 @@ final class Intake {
   }
 
   private void onMessage(@Nullable ActiveStream stream, SendBatch batch, int ordinal) {
-    if (stream == null || !batch.getPrincipal().canReach(stream.tenant().getId())) {
+    if (stream == null || !batch.getPrincipal().canReach(stream.definition())) {
       addOutcome(batch, ordinal, Outcome.REJECTED, directory.explainMissing(message.getStreamId()));
       return;
     }

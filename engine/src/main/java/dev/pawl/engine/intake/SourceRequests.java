@@ -30,9 +30,11 @@ import dev.pawl.protocol.PartitionRequest.SourceEpoch;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.StreamMark;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.node.Definitions;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.Replica;
@@ -104,6 +106,13 @@ final class SourceRequests {
             directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)));
   }
 
+  private boolean canReach(Principal principal, StreamState stream) {
+    StreamDefinition definition = directory.getDefinitions().findStream(stream.getId());
+    return definition == null
+        ? principal.canReach(stream.getTenantId())
+        : principal.canReach(definition);
+  }
+
   void openMarks(Call call, OpenMarks request) {
     if (request.streamId() != PartitionRequest.ALL_STREAMS) {
       ActiveStream target = directory.authorize(request.streamId(), call.getPrincipal());
@@ -118,7 +127,7 @@ final class SourceRequests {
     List<StreamState> streams =
         state.getStreams().select(request.streamId()).stream()
             .filter(stream -> !definitions.isRestoring(stream.getId()))
-            .filter(stream -> call.getPrincipal().canReach(stream.getTenantId()))
+            .filter(stream -> canReach(call.getPrincipal(), stream))
             .filter(
                 stream ->
                     marks.find(stream.getId(), request.sourceId()) != ProducerSequences.NO_SLOT)

@@ -145,7 +145,7 @@ final class UsageRequests {
     List<ModuleUsage> usages = new ArrayList<>();
     for (ModuleId id : ids) {
       ActiveStream stream = directory.find(id.streamId());
-      if (stream != null && call.getPrincipal().canReach(stream.tenant().getId())) {
+      if (stream != null && call.getPrincipal().canReach(stream.definition())) {
         ActiveModule module = stream.findModule(id.moduleId());
         if (module != null) {
           usages.add(describeModule(stream, module));

@@ -99,6 +99,11 @@ public final class Frames {
     return writer.toByteArray();
   }
 
+  /** Returns the simple name of the request of a CALL or CHANGE frame. */
+  public static String getRequestName(byte[] frame) {
+    return RecordCodec.readTypeName(readBody(frame));
+  }
+
   public static Request<?> decodeCall(byte[] frame) {
     return RecordCodec.read(readBody(frame), Request.class);
   }

@@ -124,6 +124,12 @@ public final class RecordCodec {
         CODECS.get(type).reader().apply(reader, new Decoding(maxElementCount, typeCheck)));
   }
 
+  /** Returns the simple name of a sealed value's record, without decoding that. */
+  static String readTypeName(WireReader reader) {
+    return (String)
+        requireNonNull(readMessage(reader, SEALED_FIELDS, new Decoding(0, actualType -> {}))[0]);
+  }
+
   public static <T> byte[] encode(Class<T> type, T value) {
     WireWriter writer = new WireWriter();
     write(writer, type, value);

@@ -105,7 +105,10 @@ public enum ClusterFeature {
   SLICES(5),
 
   /** A subscription may have a webhook. */
-  WEBHOOKS(5);
+  WEBHOOKS(5),
+
+  /** The catalog has an audit log, and a token may have a name and a stream. */
+  AUDIT_LOG(5);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

@@ -68,7 +68,10 @@ final class Authenticator {
 
   private @Nullable TokenRow findBySecret(String sha256) {
     TokenRow row = findUnexpired(Secrets.getTokenId(sha256));
-    return row != null && row.secretSha256().equals(sha256) ? row : null;
+    return row != null
+            && row.secretSha256().equals(Secrets.bindToStream(sha256, row.token().stream()))
+        ? row
+        : null;
   }
 
   /** An expired token stays in the catalog, so that a wrong clock cannot end it for good. */
@@ -114,6 +117,7 @@ final class Authenticator {
   }
 
   private static Authentication toAuthentication(TokenRow row) {
-    return new Authentication(new Principal(row.tenantId(), row.token().role()), row.token().id());
+    return new Authentication(
+        new Principal(row.tenantId(), row.token().role(), row.token().stream()), row.token().id());
   }
 }

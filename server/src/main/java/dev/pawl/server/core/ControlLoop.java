@@ -1,5 +1,7 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.audit.AuditReporter;
+import dev.pawl.control.audit.ChangeDescriber;
 import dev.pawl.control.blob.BlobStager;
 import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.control.blob.StreamHosts;
@@ -57,6 +59,7 @@ import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.wire.MalformedDataException;
@@ -93,6 +96,7 @@ final class ControlLoop implements NodeLoop {
   private final IdentityStore identities;
   private final OverrideStore overrides;
   private final CatalogCopy catalogCopy;
+  private final AuditReporter auditReporter;
   private final StreamHosts hosts;
   private final NodeBlobs blobs;
   private final CatalogFetcher fetcher;
@@ -203,6 +207,7 @@ final class ControlLoop implements NodeLoop {
         new RefusalNotifier(
             catalogCopy::getCatalog, this::broadcastNotice, timers, resources.executor());
     partitionLoops.setRefusalReporter(refusals::queueScope);
+    auditReporter = new AuditReporter(catalogCopy, timers);
     nodeRequests =
         new NodeRequestRouter(
             environment,
@@ -289,6 +294,10 @@ final class ControlLoop implements NodeLoop {
     return cachedEntryBytes;
   }
 
+  AuditReporter getAuditReporter() {
+    return auditReporter;
+  }
+
   CatalogCopy getCatalogCopy() {
     return catalogCopy;
   }
@@ -336,7 +345,8 @@ final class ControlLoop implements NodeLoop {
       Frames.Call call = Frames.decodeRequest(frame, session.getPrincipal());
 
       switch (call.request()) {
-        case NodeRequest<?> request -> nodeRequests.onRequest(responder, request);
+        case NodeRequest<?> request ->
+            nodeRequests.onRequest(auditOnSuccess(responder, request), request);
         case CatalogRequest<?> request -> onCatalogRequest(responder, request, call.changeId());
         default ->
             responder.fail(
@@ -388,6 +398,28 @@ final class ControlLoop implements NodeLoop {
     List<Integer> nodeIds =
         catalogCopy.getCatalog().getNodes().stream().map(NodeRow::getId).toList();
     peers.callAll(nodeIds, notice, HoldTimers.INTERVAL_MILLIS, _ -> {});
+  }
+
+  /** Such a request may be needed to give the catalog a leader, so its answer does not wait. */
+  private Responder auditOnSuccess(Responder responder, NodeRequest<?> request) {
+    ChangeDescriber describer = new ChangeDescriber(catalogCopy.getCatalog());
+    ChangeDescriber.Description description = describer.describe(request, null);
+    if (description == null || responder.isFromPeer()) {
+      return responder;
+    }
+    ClientSession session = responder.session();
+    var change =
+        description.toChange(describer.findActor(session.findTokenId()), AuditEntry.APPLIED);
+    var report = new CatalogRequest.RecordChange(description.tenantId(), null, change);
+    return new Responder(
+        new ReplyInterceptor(
+            session,
+            reply -> {
+              session.send(reply);
+              auditReporter.reportChange(report, () -> {}, _ -> {});
+            }),
+        responder.requestId(),
+        responder.groupId());
   }
 
   private void onCatalogRequest(

@@ -1,7 +1,6 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
-import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.recovery.EpochFence;
 import dev.pawl.control.rpc.Responder;
@@ -116,7 +115,7 @@ public final class Node {
                   tick,
                   resources.executor(),
                   ForwardBudget.getArrivalLimitBytes(engineConfig.memoryBudgetBytes())),
-              new ErasureReporter(engine, controlExecutor, this::getCatalogCopy),
+              new ChangeReporter(engine, controlExecutor, this::getControlLoop),
               stageLatencies,
               eventLog));
     }
@@ -177,8 +176,8 @@ public final class Node {
     controlLoop.setCertificateExpired(isExpired);
   }
 
-  private CatalogCopy getCatalogCopy() {
-    return controlLoop.getCatalogCopy();
+  private ControlLoop getControlLoop() {
+    return controlLoop;
   }
 
   private void readBinary(String sha256, Consumer<byte @Nullable []> onRead) {

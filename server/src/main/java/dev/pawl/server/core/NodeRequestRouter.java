@@ -184,7 +184,7 @@ final class NodeRequestRouter {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "this node's copy of the catalog has no stream with id " + streamId);
-    } else if (stream == null || !principal.canReach(stream.tenantId())) {
+    } else if (stream == null || !principal.canReach(stream)) {
       throw new PawlException(ErrorCode.NOT_FOUND, "there is no stream with id " + streamId);
     }
     return stream;

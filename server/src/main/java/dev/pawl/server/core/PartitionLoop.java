@@ -30,7 +30,7 @@ final class PartitionLoop implements NodeLoop {
   private final ReplicaHost host;
   private final Reconciler reconciler;
   private final IntakeQueue intake;
-  private final ErasureReporter erasures;
+  private final ChangeReporter changeReporter;
   private final StageSampler sampler;
   private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private final Counter cachedEntryBytes = new Counter();
@@ -47,7 +47,7 @@ final class PartitionLoop implements NodeLoop {
       Engine engine,
       LoopForwarding forwarding,
       IntakeQueue intake,
-      ErasureReporter erasures,
+      ChangeReporter changeReporter,
       StageLatencies stageLatencies,
       ReplicaListener listener) {
     int nodeId = settings.spec().id();
@@ -56,7 +56,7 @@ final class PartitionLoop implements NodeLoop {
     this.engine = engine;
     this.forwarding = forwarding;
     this.intake = intake;
-    this.erasures = erasures;
+    this.changeReporter = changeReporter;
     host =
         new ReplicaHost(
             nodeId,
@@ -161,7 +161,7 @@ final class PartitionLoop implements NodeLoop {
     } else if (Frames.getType(frame) == ForwardFrames.MESSAGES) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
     }
-    engine.onClientFrame(erasures.interceptErasure(session, frame), frame);
+    engine.onClientFrame(changeReporter.interceptChange(session, frame), frame);
   }
 
   @Override

@@ -42,6 +42,7 @@ final class Api {
                 new ServerEndpoints(node, sampler, metrics, binder).createRoutes(),
                 CatalogEndpoints.createRoutes(binder),
                 QuotaEndpoints.createRoutes(binder),
+                AuditEndpoints.createRoutes(binder),
                 NodeEndpoints.createRoutes(binder))
             .flatMap(List::stream)
             .toList();

@@ -62,6 +62,8 @@ final class CatalogEndpoints {
             binder.bindAdmin(CatalogEndpoints::createToken),
             "role",
             "expires_in_seconds",
+            "name",
+            "stream",
             "change_id"),
         Route.of("DELETE", "/v1/tokens/{id}", binder.bindAdmin(CatalogEndpoints::revokeToken))
             .allowRepeat(),
@@ -156,6 +158,7 @@ final class CatalogEndpoints {
             binder.bindAdmin(CatalogEndpoints::createToken),
             "role",
             "expires_in_seconds",
+            "name",
             "change_id"));
   }
 
@@ -209,7 +212,9 @@ final class CatalogEndpoints {
         admin.createToken(
             exchange.findPathParameter("tenant"),
             role,
-            seconds == null ? null : Duration.ofSeconds(Long.parseLong(seconds)));
+            seconds == null ? null : Duration.ofSeconds(Long.parseLong(seconds)),
+            exchange.findQueryParameter("name"),
+            exchange.findQueryParameter("stream"));
     return Responses.createJson(Rows.describeToken(issued.token()).add("secret", issued.secret()));
   }
 

@@ -100,7 +100,7 @@ final class DiagnosticEndpoints {
   private static FullHttpResponse removeAllDeadLetters(
       Exchange exchange, Admin admin, boolean isDiscarded) throws IOException {
     Principal principal = exchange.getPrincipal();
-    principal.require(Principal.Role.ADMIN, principal.tenantId());
+    principal.requireRole(Principal.Role.ADMIN);
     String tenant = exchange.getPathParameter("tenant");
     String stream = exchange.getPathParameter("stream");
     List<String> ids = new ArrayList<>();

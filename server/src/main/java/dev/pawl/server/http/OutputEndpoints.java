@@ -87,7 +87,7 @@ final class OutputEndpoints {
     String lastEventId = exchange.findHeader("Last-Event-ID");
     String shard = exchange.findQueryParameter("shard");
     int tenantId = exchange.getPrincipal().tenantId();
-    exchange.getPrincipal().require(Principal.Role.READ, tenantId);
+    exchange.getPrincipal().requireRole(Principal.Role.READ);
     ConsumerOptions options =
         ConsumerOptions.of(streamId)
             .withSubscription(exchange.findQueryParameter("subscription"))

@@ -67,8 +67,7 @@ final class TokenClient implements Delegation {
 
   /** Returns a producer for batches, to streams whose ids are from {@link #findSendStreamId}. */
   Producer getProducer() {
-    Principal principal = authentication.principal();
-    principal.require(Principal.Role.SEND, principal.tenantId());
+    authentication.principal().requireRole(Principal.Role.SEND);
     Producer producer = gateway.getConnected().producer();
     return isOperator() ? producer : producer.delegate(this);
   }

@@ -22,6 +22,7 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
+import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.protocol.values.Webhook;
 import java.util.AbstractList;
@@ -57,7 +58,23 @@ public final class Rows {
         .add("role", token.role().name().toLowerCase(Locale.ROOT))
         .addTime("created_at", token.createdAtMillis())
         .addTime("expires_at", token.expiresAtMillis())
-        .add("suspended", token.isSuspended());
+        .add("suspended", token.isSuspended())
+        .add("name", token.name())
+        .add("stream", token.stream());
+  }
+
+  public static Row describeAuditEntry(AuditEntry entry) {
+    AuditEntry.Change change = entry.change();
+    return new Row()
+        .addTime("time", entry.timeMillis())
+        .add("tenant", entry.tenant())
+        .add("number", entry.number())
+        .add("token_id", change.actor().tokenId())
+        .add("token_name", change.actor().tokenName())
+        .add("action", change.action())
+        .add("target", change.target())
+        .add("result", change.result())
+        .add("detail", change.detail());
   }
 
   public static Row describeSubscription(SubscriptionStatus status) {

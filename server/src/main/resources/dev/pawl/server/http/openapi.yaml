@@ -513,6 +513,40 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Quotas" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/audit:
+    get:
+      operationId: listAllAuditEntries
+      x-commands: [audit list]
+      summary: Lists each audit log that the token reaches in turn, oldest entry first.
+      parameters:
+        - { name: page_token, in: query, schema: { type: string }, description: "The next_page_token of the previous page." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/AuditPage" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/audit:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listAuditEntries
+      x-commands: [audit list]
+      summary: Lists a tenant's latest administrative changes, oldest first.
+      parameters:
+        - { name: page_token, in: query, schema: { type: string }, description: "The next_page_token of the previous page." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/AuditPage" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/keys/{key}/hash:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: hashKey
+      x-commands: [audit hash]
+      summary: Returns the hash that stands for a key in the audit log.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/KeyHash" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/tokens:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -530,6 +564,8 @@ paths:
       parameters:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
         - { name: expires_in_seconds, in: query, schema: { type: integer, format: int64, minimum: 1 }, description: "Its lifetime. By default it is valid until it is revoked." }
+        - { name: name, in: query, schema: { type: string }, description: "Its name in the audit log." }
+        - { name: stream, in: query, schema: { type: string }, description: "The only stream of the tenant that it reaches. It cannot change modules." }
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it creates no second token, and fails with CHANGE_EXPIRED and the id of the first." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
@@ -948,6 +984,7 @@ paths:
       parameters:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
         - { name: expires_in_seconds, in: query, schema: { type: integer, format: int64, minimum: 1 }, description: "Its lifetime. By default it is valid until it is revoked." }
+        - { name: name, in: query, schema: { type: string }, description: "Its name in the audit log." }
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it creates no second token, and fails with CHANGE_EXPIRED and the id of the first." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
@@ -1230,6 +1267,30 @@ components:
       required: [tenants]
       properties:
         tenants: { type: array, items: { $ref: "#/components/schemas/Tenant" } }
+    AuditPage:
+      type: object
+      required: [entries, next_page_token]
+      properties:
+        entries: { type: array, items: { $ref: "#/components/schemas/AuditEntry" } }
+        next_page_token: { type: [string, "null"] }
+    AuditEntry:
+      type: object
+      required: [time_millis, tenant, number, token_id, token_name, action, target, result, detail]
+      properties:
+        time_millis: { type: integer, format: int64 }
+        tenant: { type: [string, "null"], description: "Whose log has the entry. Null in the cluster's log." }
+        number: { type: integer, format: int64, description: "Counts the entries of that log from 1." }
+        token_id: { type: string }
+        token_name: { type: [string, "null"] }
+        action: { type: string }
+        target: { type: string }
+        result: { type: string, description: "APPLIED, or the code of the refusal." }
+        detail: { type: string }
+    KeyHash:
+      type: object
+      required: [key_hash]
+      properties:
+        key_hash: { type: string }
     Token:
       type: object
       required: [id, tenant, role, created_at_millis, secret]
@@ -1240,6 +1301,8 @@ components:
         created_at_millis: { type: integer, format: int64 }
         expires_at_millis: { type: [integer, "null"], format: int64 }
         suspended: { type: boolean }
+        name: { type: [string, "null"] }
+        stream: { type: [string, "null"] }
         secret: { type: string }
     Module:
       type: object
@@ -1455,6 +1518,8 @@ components:
         created_at_millis: { type: integer, format: int64 }
         expires_at_millis: { type: [integer, "null"], format: int64 }
         suspended: { type: boolean, description: "Whether it is refused until it is resumed, because its restore could not tell whether it had been revoked." }
+        name: { type: [string, "null"] }
+        stream: { type: [string, "null"] }
     ResumedTokens:
       type: object
       required: [resumed_count]

@@ -250,6 +250,7 @@ public final class Simulation {
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
+    administrator.checkAuditLog(this::waitUntil);
     checkBlobs();
     cluster.getProbeTimes().checkTimes();
     ClockFaults.overtakeRecordedTime(environment);

@@ -58,7 +58,8 @@ public record CatalogCaller(ClusterClient client, @Nullable ChangeId sharedChang
     } else if (request instanceof AbortRollout it) {
       arguments = new AbortRollout(it.tenant(), it.stream(), it.module(), 0);
     } else if (request instanceof CreateToken it) {
-      arguments = new CreateToken(it.tenant(), it.role(), "", it.lifetimeMillis());
+      arguments =
+          new CreateToken(it.tenant(), it.role(), "", it.lifetimeMillis(), it.name(), it.stream());
     } else if (request instanceof SetWebhook it) {
       arguments =
           new SetWebhook(

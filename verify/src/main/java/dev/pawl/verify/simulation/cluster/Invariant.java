@@ -83,6 +83,9 @@ public enum Invariant {
    * a removal that succeeded is in force on every partition.
    */
   ANSWERS_ARE_TRUE,
+  /** The audit log has one entry for each administrative change that applied, and for no other. */
+  CHANGES_ARE_AUDITED,
+
   /** A group gives up acknowledged data only after an operator has accepted that. */
   LOSS_NEEDS_OVERRIDE,
   /**

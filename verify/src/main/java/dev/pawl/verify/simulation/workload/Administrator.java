@@ -11,6 +11,7 @@ import dev.pawl.protocol.Request;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Interval;
 import dev.pawl.verify.simulation.driver.Client;
+import dev.pawl.verify.simulation.driver.Waiter;
 import dev.pawl.verify.simulation.model.History;
 import dev.pawl.verify.simulation.model.History.Clear;
 import dev.pawl.verify.simulation.model.History.Read;
@@ -27,6 +28,7 @@ public final class Administrator {
   private final Environment environment;
   private final History history;
   private final Client client;
+  private final AuditLogChecker auditLog;
   private int pendingCallCount;
 
   public Administrator(Workload workload) {
@@ -34,6 +36,7 @@ public final class Administrator {
     this.environment = workload.environment;
     this.history = workload.history;
     this.client = workload.createClient();
+    this.auditLog = new AuditLogChecker(workload);
   }
 
   public void start() {
@@ -43,6 +46,11 @@ public final class Administrator {
   /** Returns whether a call is still being retried, and so may yet change an instance. */
   public boolean hasPendingCall() {
     return pendingCallCount > 0;
+  }
+
+  /** Requires that no call is pending. */
+  public void checkAuditLog(Waiter waiter) {
+    auditLog.checkEntries(client, waiter);
   }
 
   private <R extends Record> void callPartition(
@@ -91,6 +99,7 @@ public final class Administrator {
         request,
         _ -> {
           environment.addTrace(request + " done");
+          auditLog.addChange(request, /* isConfirmed= */ true);
           clears.remove(pending);
           clears.add(
               new Clear(
@@ -103,6 +112,8 @@ public final class Administrator {
               request, failure, ErrorCode.NOT_FOUND, ErrorCode.GENERATION_MISMATCH);
           if (failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
             clears.remove(pending);
+          } else {
+            auditLog.addChange(request, /* isConfirmed= */ false);
           }
         });
   }
