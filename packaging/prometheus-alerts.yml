@@ -58,6 +58,13 @@ groups:
           severity: warning
         annotations:
           description: "{{ $labels.instance }} keeps refusing messages. pawl_tenant_messages_refused_total identifies the tenants, and pawl_refusals_total the reasons."
+      - alert: PawlBackupOld
+        # With 'backup create --follow', lower this to a few intervals.
+        expr: min(pawl_backup_age_seconds) > 26 * 3600
+        labels:
+          severity: warning
+        annotations:
+          description: "The last complete backup is over 26 hours old. Check the output of 'pawl backup create'."
       - alert: PawlCertificateExpiring
         expr: pawl_tls_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels:

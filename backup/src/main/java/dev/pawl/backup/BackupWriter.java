@@ -1,5 +1,7 @@
 package dev.pawl.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pawl.backup.repository.ChunkIndex;
 import dev.pawl.backup.repository.DamagedBackupException;
 import dev.pawl.backup.repository.Manifest;
@@ -11,15 +13,20 @@ import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Ledger;
+import dev.pawl.protocol.PartitionRequest.CutVersion;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.RecordCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one cut of a cluster to a target. */
 final class BackupWriter {
+  /** A backup that this process has written, with the versions of its partitions' cuts. */
+  record OwnBackup(String id, Map<Integer, CutVersion> versionsByPartition) {}
+
   private final ClusterAccess cluster;
   private final Repository repository;
   private final Repository.Upload upload;
@@ -31,6 +38,11 @@ final class BackupWriter {
 
   private final Map<Integer, StoredObject> indexesByPartition = new ConcurrentHashMap<>();
 
+  /** Those of {@link #indexesByPartition} that are known. */
+  private final Map<Integer, CutVersion> versionsByPartition = new ConcurrentHashMap<>();
+
+  private boolean verifiesReusedObjects = true;
+
   BackupWriter(ClusterAccess cluster, BackupContext context, int nonce) {
     this.cluster = cluster;
     repository = context.repository();
@@ -39,12 +51,21 @@ final class BackupWriter {
     upload = repository.startUpload(nonce);
   }
 
-  /** Lets this backup share the intact objects of {@code previous}. */
-  void reuseBackup(Manifest previous) {
+  /**
+   * Lets this backup share the intact objects of {@code previous}.
+   *
+   * @param own unless null, {@code previous} as it was just written. Its objects are then not read
+   *     back, and neither are the partitions that have not changed since
+   */
+  void reuseBackup(Manifest previous, @Nullable OwnBackup own) {
+    if (own != null) {
+      verifiesReusedObjects = false;
+      versionsByPartition.putAll(own.versionsByPartition());
+    }
     workers.runAll(
         previous.binaries(),
         binary -> {
-          if (repository.isIntact(binary)) {
+          if (isReusable(binary)) {
             binariesBySha256.put(binary.sha256(), binary);
           }
         });
@@ -53,8 +74,12 @@ final class BackupWriter {
     }
   }
 
-  /** Returns the backup's id. After a failure, it may be called again with another cut id. */
-  String writeBackup(long cutId) {
+  private boolean isReusable(StoredObject object) {
+    return !verifiesReusedObjects || repository.isIntact(object);
+  }
+
+  /** After a failure, it may be called again with another cut id. */
+  OwnBackup writeBackup(long cutId) {
     progress.startPhase("taking a cut", 0);
     // Most copying precedes the export before the cut, so that few changes lie between the two.
     copyBinaries(cluster.callCatalog(new ExportCatalog()));
@@ -72,20 +97,25 @@ final class BackupWriter {
       List<StoredObject> binaries = workers.mapAll(listBinaryHashes(catalog), this::copyBinary);
       binaries.forEach(binary -> progress.addBytes(binary.sizeBytes()));
       Consumer<byte[]> itemCheck = CutCatalog.createItemCheck(earlierCatalog, catalog);
+      if (!CutCatalog.keepsEveryStream(earlierCatalog, catalog)) {
+        versionsByPartition.clear(); // The check must see every item.
+      }
       List<StoredObject> indexes =
           workers.mapAll(
               cut.listPartitions(), partition -> copyPartition(cut, partition, itemCheck));
-      return upload.writeManifest(
-          new Manifest(
-              createdAtMillis,
-              catalog,
-              binaries,
-              indexes,
-              progress.getDoneBytes(),
-              upload.getCopiedBytes(),
-              cut.getUnusedEpoch(),
-              cut.getRecordedMillis(),
-              ledger));
+      String id =
+          upload.writeManifest(
+              new Manifest(
+                  createdAtMillis,
+                  catalog,
+                  binaries,
+                  indexes,
+                  progress.getDoneBytes(),
+                  upload.getCopiedBytes(),
+                  cut.getUnusedEpoch(),
+                  cut.getRecordedMillis(),
+                  ledger));
+      return new OwnBackup(id, Map.copyOf(versionsByPartition));
     }
   }
 
@@ -121,7 +151,27 @@ final class BackupWriter {
   }
 
   private StoredObject copyPartition(ClusterCut cut, int partition, Consumer<byte[]> itemCheck) {
-    PackWriter packs = new PackWriter(readReusableIndex(partition), upload::writeObject);
+    ChunkIndex previous = readReusableIndex(partition);
+    CutVersion version = cut.findVersion(partition);
+    boolean isUnchanged = version != null && version.equals(versionsByPartition.remove(partition));
+    ChunkIndex reused = isUnchanged && previous != null ? previous.tryReuse() : null;
+    if (reused != null) {
+      progress.addBytes(reused.getSizeBytes());
+    }
+    ChunkIndex chunks =
+        reused == null
+            ? readPartition(
+                cut, partition, requireNonNullElse(previous, ChunkIndex.EMPTY), itemCheck)
+            : reused;
+    StoredObject index = upload.writeObject(RecordCodec.encode(ChunkIndex.class, chunks));
+    indexesByPartition.put(partition, index);
+    versionsByPartition.compute(partition, (_, _) -> version);
+    return index;
+  }
+
+  private ChunkIndex readPartition(
+      ClusterCut cut, int partition, ChunkIndex previous, Consumer<byte[]> itemCheck) {
+    PackWriter packs = new PackWriter(previous, upload::writeObject);
     cut.readPartition(
         partition,
         items -> {
@@ -129,22 +179,20 @@ final class BackupWriter {
           packs.addBytes(items);
           progress.addBytes(items.length);
         });
-    StoredObject index =
-        upload.writeObject(RecordCodec.encode(ChunkIndex.class, packs.finishIndex()));
-    indexesByPartition.put(partition, index);
-    return index;
+    return packs.finishIndex();
   }
 
   /** Damage to an earlier backup must not stop this one, which then copies the whole partition. */
-  private ChunkIndex readReusableIndex(int partition) {
+  private @Nullable ChunkIndex readReusableIndex(int partition) {
     StoredObject object = indexesByPartition.get(partition);
+    if (object == null) {
+      return null;
+    }
     try {
-      ChunkIndex index = object == null ? ChunkIndex.EMPTY : repository.readIndex(object);
-      return index.packs().stream().allMatch(pack -> repository.isIntact(pack.object()))
-          ? index
-          : ChunkIndex.EMPTY;
+      ChunkIndex index = repository.readIndex(object);
+      return index.packs().stream().allMatch(pack -> isReusable(pack.object())) ? index : null;
     } catch (DamagedBackupException _) {
-      return ChunkIndex.EMPTY;
+      return null;
     }
   }
 }

@@ -12,11 +12,13 @@ import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.RecordBackup;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.SkipCounters;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.wire.Sha256;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -57,6 +59,7 @@ public final class Backups {
   private final RestoreLeases leases;
   private final BackupContext context;
   private final RandomGenerator random;
+  private BackupWriter.@Nullable OwnBackup lastOwnBackup;
 
   public Backups(ObjectStore target) {
     this(target, THREAD_COUNT, new SecureRandom());
@@ -81,15 +84,44 @@ public final class Backups {
    * @param isFull whether to share no object with earlier backups
    */
   public Summary createBackup(ClusterAccess cluster, boolean isFull) {
+    return createBackup(cluster, isFull, null);
+  }
+
+  /**
+   * Like {@link #createBackup}, for the cluster of this object's last backup. While that is the
+   * target's latest, this reads none of its packs, and no partition that has not changed since.
+   */
+  public Summary createNextBackup(ClusterAccess cluster) {
+    return createBackup(cluster, /* isFull= */ false, lastOwnBackup);
+  }
+
+  /** Has the nodes export the age of {@code backup}, if their cluster version can. */
+  public void reportBackup(ClusterAccess cluster, Summary backup) {
+    if (repository.readManifest(backup.id()).catalog().clusterVersion()
+        >= ClusterFeature.BACKUP_AGE.getVersion()) {
+      cluster.callCatalog(new RecordBackup(backup.createdAtMillis()));
+    }
+  }
+
+  private Summary createBackup(
+      ClusterAccess cluster, boolean isFull, BackupWriter.@Nullable OwnBackup own) {
+    lastOwnBackup = null; // After a failure, the next backup verifies what it shares.
     BackupWriter writer = new BackupWriter(cluster, context, random.nextInt());
-    Optional<Manifest> previous = findLastManifest();
+    Optional<Manifest> ownManifest =
+        Optional.ofNullable(own)
+            .map(BackupWriter.OwnBackup::id)
+            .filter(id -> listIds().reversed().indexOf(id) == 0)
+            .flatMap(this::findManifest);
+    Optional<Manifest> previous = ownManifest.or(this::findLastManifest);
     if (!isFull) {
-      previous.ifPresent(writer::reuseBackup);
+      previous.ifPresent(
+          manifest -> writer.reuseBackup(manifest, ownManifest.isPresent() ? own : null));
     }
     for (int attempt = 1; ; attempt++) {
       try {
         previous.ifPresent(manifest -> requireRestored(manifest.catalog(), cluster));
-        return describeBackup(writer.writeBackup(random.nextLong(1, Long.MAX_VALUE)));
+        lastOwnBackup = writer.writeBackup(random.nextLong(1, Long.MAX_VALUE));
+        return describeBackup(lastOwnBackup.id());
       } catch (PawlException e) {
         if (!INTERRUPTIONS.contains(e.getCode())) {
           throw e;
@@ -130,14 +162,16 @@ public final class Backups {
 
   /** Returns the latest manifest that is intact. */
   private Optional<Manifest> findLastManifest() {
-    for (String id : listIds().reversed()) {
-      try {
-        return Optional.of(repository.readManifest(id));
-      } catch (DamagedBackupException _) {
-        // An earlier manifest also shows which cluster the target belongs to.
-      }
+    // An earlier manifest also shows which cluster the target belongs to.
+    return listIds().reversed().stream().flatMap(id -> findManifest(id).stream()).findFirst();
+  }
+
+  private Optional<Manifest> findManifest(String id) {
+    try {
+      return Optional.of(repository.readManifest(id));
+    } catch (DamagedBackupException _) {
+      return Optional.empty();
     }
-    return Optional.empty();
   }
 
   /** Returns the ids of the complete backups, oldest first. */

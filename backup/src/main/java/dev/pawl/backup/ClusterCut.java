@@ -2,6 +2,7 @@ package dev.pawl.backup;
 
 import dev.pawl.protocol.PartitionRequest.BackupPage;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
+import dev.pawl.protocol.PartitionRequest.CutVersion;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
 import dev.pawl.protocol.PartitionRequest.Pause;
 import dev.pawl.protocol.PartitionRequest.PauseForwarding;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cut of each partition, which the cluster holds until this is closed. All are taken while
@@ -65,6 +67,10 @@ final class ClusterCut implements AutoCloseable {
 
   long getRecordedMillis() {
     return holders.stream().mapToLong(CutHolder::recordedMillis).max().orElseThrow();
+  }
+
+  @Nullable CutVersion findVersion(int partition) {
+    return holders.get(partition - 1).version();
   }
 
   /** Passes the encoded items of a partition to {@code consumer}, and then releases its cut. */

@@ -67,6 +67,12 @@ final class CutCatalog {
     };
   }
 
+  static boolean keepsEveryStream(CatalogBackup before, CatalogBackup after) {
+    Set<Integer> keptIds = new HashSet<>();
+    after.streams().forEach(stream -> keptIds.add(stream.id()));
+    return before.streams().stream().allMatch(stream -> keptIds.contains(stream.id()));
+  }
+
   /** Throws if a stream has a slice in a partition that was added after the cut began. */
   static void requirePartitions(CatalogBackup catalog, int partitionCount) {
     for (StreamDefinition stream : catalog.streams()) {

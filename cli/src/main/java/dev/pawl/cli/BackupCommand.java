@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.Backups.Summary;
 import dev.pawl.backup.ClusterAccess;
@@ -11,10 +13,16 @@ import dev.pawl.cli.options.ClientCommand;
 import dev.pawl.cli.terminal.Printer;
 import dev.pawl.cli.terminal.Progress;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOptions;
 import dev.pawl.server.rendering.Row;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -65,6 +73,12 @@ final class BackupCommand {
 
   @Command(name = "create", description = "Copies what has changed since the target's last backup.")
   static final class Create extends ClientCommand {
+    private static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(30);
+
+    /** The errors that no later attempt of this process can overcome. */
+    private static final Set<ErrorCode> FATAL_CODES =
+        Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.PERMISSION_DENIED, ErrorCode.CLUSTER_MISMATCH);
+
     @Mixin private TargetOption target;
 
     @Option(
@@ -76,10 +90,22 @@ final class BackupCommand {
     @Option(names = "--full", description = "Shares no data with earlier backups.")
     private boolean isFull;
 
+    @Option(names = "--follow", description = "Repeats the backup until the command is stopped.")
+    private boolean follows;
+
+    @Option(
+        names = "--interval",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "With --follow, the time from one backup's start to the next (default: 30s).")
+    private @Nullable Duration interval;
+
     @Override
     public void validateArguments() {
       if (keptCount != null && keptCount < 1) {
         throw createUsageError("--keep must be positive");
+      } else if (interval != null && !(follows && interval.isPositive())) {
+        throw createUsageError("--interval must be positive, and needs --follow");
       }
     }
 
@@ -87,19 +113,69 @@ final class BackupCommand {
     public void run(PawlClient client, Printer printer) {
       try (ObjectStore store = ObjectStore.open(target.location)) {
         Backups backups = new Backups(store);
+        ClusterAccess cluster = ClusterAccess.of(client);
+        if (follows) {
+          followCluster(backups, cluster, printer);
+          return;
+        }
         Summary backup;
         try (Progress _ = Progress.start(getErr(), backups::describeProgress)) {
-          backup = backups.createBackup(ClusterAccess.of(client), isFull);
+          backup = backups.createBackup(cluster, isFull);
         }
         printer.printRecord(createRow(backup));
-        if (keptCount != null) {
-          backups
-              .deleteOldBackups(
-                  ClusterAccess.of(client),
-                  keptCount,
-                  isFull && keptCount == 1 ? backup.id() : null)
-              .forEach(id -> getErr().println("Deleted backup " + id + "."));
+        finishBackup(backups, cluster, backup, isFull);
+      }
+    }
+
+    /** A failure of the first backup ends the command, since it may show a wrong option. */
+    private void followCluster(Backups backups, ClusterAccess cluster, Printer printer) {
+      if (keptCount == null) {
+        getErr().println("Without --keep, every backup stays in the target.");
+      }
+      Duration period = requireNonNullElse(interval, DEFAULT_INTERVAL);
+      boolean hasBackup = false;
+      while (true) {
+        long startNanos = System.nanoTime();
+        try {
+          boolean isFirst = !hasBackup;
+          Summary backup =
+              isFirst ? backups.createBackup(cluster, isFull) : backups.createNextBackup(cluster);
+          hasBackup = true;
+          printer.printRow(createRow(backup));
+          printer.drain();
+          getOut().flush();
+          finishBackup(backups, cluster, backup, isFirst && isFull);
+        } catch (PawlException | UncheckedIOException | DamagedBackupException e) {
+          if (!hasBackup
+              || (e instanceof PawlException failure && FATAL_CODES.contains(failure.getCode()))) {
+            throw e;
+          }
+          getErr().println("warning: %s; the next backup follows".formatted(e.getMessage()));
         }
+        getErr().flush();
+        try {
+          Thread.sleep(period.minusNanos(System.nanoTime() - startNanos));
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+          return;
+        }
+      }
+    }
+
+    private void finishBackup(
+        Backups backups, ClusterAccess cluster, Summary backup, boolean wasFull) {
+      try {
+        backups.reportBackup(cluster, backup);
+      } catch (PawlException e) {
+        getErr()
+            .println(
+                "warning: the backup is complete, but pawl_backup_age_seconds may not show it: "
+                    + e.getMessage());
+      }
+      if (keptCount != null) {
+        backups
+            .deleteOldBackups(cluster, keptCount, wasFull && keptCount == 1 ? backup.id() : null)
+            .forEach(id -> getErr().println("Deleted backup " + id + "."));
       }
     }
   }

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.RestoreOptions;
+import dev.pawl.backup.repository.DamagedBackupException;
 import dev.pawl.backup.repository.ObjectStore;
+import dev.pawl.backup.repository.PackWriter;
+import dev.pawl.backup.repository.Repository;
+import dev.pawl.backup.repository.StoredObject;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
@@ -23,6 +27,7 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
+import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.PartitionRequest.RestoreItems;
 import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
 import dev.pawl.protocol.PartitionRequest.SkipCounters;
@@ -37,14 +42,21 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -100,6 +112,112 @@ class BackupRacesTest {
   void stopCluster() {
     client.close();
     cluster.close();
+  }
+
+  @Test
+  void nextBackupReadsAPartitionOnlyOnceItHasChanged() throws IOException {
+    AtomicInteger readCount = new AtomicInteger();
+    ClusterAccess counting =
+        intercept(
+            ClusterAccess.class,
+            access,
+            request -> request instanceof ReadCut && readCount.incrementAndGet() < 0,
+            () -> {});
+    backups.createBackup(access, false);
+    // The partition may still log the end of the send, or a step of its upkeep.
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () -> {
+                  readCount.set(0);
+                  backups.createNextBackup(counting);
+                  return readCount.get() == 0;
+                }))
+        .isTrue();
+    String unchangedId = backups.resolveId(null);
+    run("instance", "delete", "acme/gps/counter", "k");
+    String changedId = backups.createNextBackup(counting).id();
+
+    for (String id : List.of(unchangedId, changedId)) {
+      run("tenant", "remove", "acme");
+      backups.restoreBackup(access, id, null);
+      assertThat(countInstances("acme/gps/counter")).isEqualTo(id.equals(changedId) ? 0 : 1);
+    }
+  }
+
+  @Test
+  void unchangedPartitionStopsSharingAPackAtTheLimit() {
+    String firstId = backups.createBackup(access, false).id();
+    for (int count = 0; count <= PackWriter.MAX_REUSE_COUNT; count++) {
+      backups.createNextBackup(access);
+    }
+
+    Repository repository = new Repository(store);
+    assertThat(
+            repository
+                .readIndex(repository.readManifest(backups.resolveId(null)).indexes().getFirst())
+                .packs())
+        .isNotEmpty()
+        .noneMatch(pack -> pack.object().name().contains(firstId));
+  }
+
+  @Test
+  void nextBackupFailsOnceForADeletedPackAndThenCopiesItAgain() {
+    String id = backups.createBackup(access, false).id();
+    Repository repository = new Repository(store);
+    StoredObject index = repository.readManifest(id).indexes().getFirst();
+    store.deleteObject(repository.readIndex(index).packs().getFirst().object().name());
+
+    assertThatThrownBy(() -> backups.createNextBackup(access))
+        .isInstanceOf(DamagedBackupException.class);
+    backups.verifyBackup(backups.createNextBackup(access).id());
+  }
+
+  @Test
+  void followOutlastsAnOutageAndNodesExportTheAge() throws Exception {
+    String target = "--target=" + directory.resolve("target");
+    FutureTask<CommandResult> command =
+        new FutureTask<>(
+            () -> tryRun("backup", "create", target, "--follow", "--interval=0.05s", "--keep=2"));
+    Thread follower = Thread.ofPlatform().start(command);
+    try {
+      waitForLaterBackup();
+      cluster.kill(1);
+      cluster.start(1);
+      run("instance", "delete", "acme/gps/counter", "k");
+      waitForLaterBackup();
+    } finally {
+      follower.interrupt();
+      follower.join();
+    }
+
+    assertThat(command.get().err()).contains("Deleted backup");
+    assertThat(fetchMetrics()).containsPattern("\npawl_backup_age_seconds \\d");
+    run("tenant", "remove", "acme");
+    run("backup", "restore", target);
+    assertThat(countInstances("acme/gps/counter")).isZero();
+  }
+
+  /** The first of three later backups may have begun before this call. */
+  private void waitForLaterBackup() throws IOException {
+    Set<String> earlierIds = Set.copyOf(backups.listIds());
+    Set<String> ids = new HashSet<>(earlierIds);
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () -> ids.addAll(backups.listIds()) && ids.size() >= earlierIds.size() + 3))
+        .isTrue();
+  }
+
+  private String fetchMetrics() throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(cluster.getConfig(1).findHttpUrl().orElseThrow() + "/metrics"))
+            .header("Authorization", "Bearer " + cluster.getClientOptions().token())
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
   }
 
   @Test

@@ -591,6 +591,10 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /** {@code nextPageToken} is empty in the last page. */
   record LedgerPage(Ledger part, String nextPageToken) {}
 
+  /** Declares that a backup is complete, so that nodes can export its age. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record RecordBackup(long createdAtMillis) implements CatalogRequest<Done> {}
+
   /** Reads a module's binary or configuration. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record GetBinary(String sha256) implements CatalogRequest<Binary> {}

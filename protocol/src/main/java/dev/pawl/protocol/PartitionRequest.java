@@ -1085,8 +1085,21 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record TakeCut(long backupId, Pause pause) implements PartitionRequest<CutHolder> {}
 
-  /** {@code unusedEpoch} is a history epoch above the cut's generations and output ids. */
-  record CutHolder(int nodeId, long unusedEpoch, long recordedMillis) {}
+  /**
+   * Where a cut is held.
+   *
+   * @param unusedEpoch a history epoch above the cut's generations and output ids
+   * @param version null from a node before release 0.3.0
+   */
+  record CutHolder(
+      int nodeId, long unusedEpoch, long recordedMillis, @Nullable CutVersion version) {
+    public CutHolder(int nodeId, long unusedEpoch, long recordedMillis) {
+      this(nodeId, unusedEpoch, recordedMillis, null);
+    }
+  }
+
+  /** Two cuts of one partition that have the same version have the same items. */
+  record CutVersion(long historyEpoch, long appliedIndex, long definitionsRevision) {}
 
   /** Confirms that the pause has lasted, and ends it. Every partition must have taken its cut. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)

@@ -53,7 +53,7 @@ class TokenAccountabilityTest {
           "ReleaseSourceStart RecordCompletion RestoreObjects RestoreBindings RestoreItems",
           "SkipCounters ProposeNodeAddress",
           // A backup changes nothing that lasts, and no catalog precedes InitCluster.
-          "PauseForwarding TakeCut ResumeForwarding HoldCut InitCluster",
+          "PauseForwarding TakeCut ResumeForwarding HoldCut RecordBackup InitCluster",
           // Nodes send these to each other.
           "RecordErasure RecordChange CheckLosses ExchangeQuotaUse RetireVersions AwaitRevision",
           "ApplyOverride StoreBlobs ConfirmBlobs PreloadModule AcceptClockJump HoldTimers");

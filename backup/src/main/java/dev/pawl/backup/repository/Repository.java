@@ -11,9 +11,11 @@ import dev.pawl.protocol.wire.Sha256;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
@@ -75,6 +77,9 @@ public final class Repository {
   }
 
   private final ObjectStore store;
+
+  /** Of the kept backups, so that repeated deletions read each one's indexes only once. */
+  private final Map<String, List<String>> referencedNamesById = new HashMap<>();
 
   public Repository(ObjectStore store) {
     this.store = store;
@@ -175,8 +180,10 @@ public final class Repository {
     Set<String> unusedNames = listDataNames();
     List<String> keptIds = ids.subList(oldIds.size(), ids.size());
     Set<String> usedNames = new HashSet<>();
+    referencedNamesById.keySet().retainAll(Set.copyOf(keptIds));
     for (String id : keptIds) {
-      usedNames.addAll(listReferencedNames(readManifest(id)));
+      usedNames.addAll(
+          referencedNamesById.computeIfAbsent(id, _ -> listReferencedNames(readManifest(id))));
       usedNames.add(getMarkerName(id));
     }
     unusedNames.removeAll(usedNames);

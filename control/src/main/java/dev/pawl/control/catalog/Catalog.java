@@ -3,6 +3,7 @@ package dev.pawl.control.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.catalog.Row.AuditRow;
+import dev.pawl.control.catalog.Row.BackupRow;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
@@ -84,6 +85,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
   private ConnectorBindings connectorBindings = ConnectorBindings.EMPTY;
   private AuditLog auditLog = AuditLog.EMPTY;
+  private @Nullable BackupRow lastBackup;
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
   private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false, false, 0);
@@ -118,6 +120,7 @@ public final class Catalog implements Definitions {
     subscriptions = base.subscriptions;
     connectorBindings = base.connectorBindings;
     auditLog = base.auditLog;
+    lastBackup = base.lastBackup;
     replacedDefaults = base.replacedDefaults;
     defaultQuotas = base.defaultQuotas;
     restores = base.restores;
@@ -371,6 +374,10 @@ public final class Catalog implements Definitions {
     return auditLog;
   }
 
+  public @Nullable BackupRow findLastBackup() {
+    return lastBackup;
+  }
+
   public ConnectorBindings getConnectorBindings() {
     return connectorBindings;
   }
@@ -556,6 +563,7 @@ public final class Catalog implements Definitions {
             List.of(cluster, counters, replacedDefaults, defaultQuotas, restores, enforcement),
             getLosses().isEmpty() ? List.of() : List.of(losses),
             incarnations.isEmpty() ? List.of() : List.of(new IncarnationsRow(incarnations)),
+            lastBackup == null ? List.of() : List.of(lastBackup),
             nodes.values(),
             certificates.values(),
             assignments.values(),
@@ -598,6 +606,7 @@ public final class Catalog implements Definitions {
       case SubscriptionRow row ->
           subscriptions = update(subscriptions, row.subscription().name(), row, mutation);
       case AuditRow row -> auditLog = auditLog.apply(row, mutation.isDeletion());
+      case BackupRow row -> lastBackup = mutation.isDeletion() ? null : row;
       case ConnectorRow row ->
           connectorBindings = connectorBindings.apply(row, mutation.isDeletion());
       case TenantRow row -> {

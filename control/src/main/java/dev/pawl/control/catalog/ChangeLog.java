@@ -56,6 +56,7 @@ final class ChangeLog {
           Row.RevocationsRow _,
           Row.LedgerRow _,
           Row.AuditRow _,
+          Row.BackupRow _,
           Row.BinaryRow _,
           Row.ConnectorRow _ ->
           this;

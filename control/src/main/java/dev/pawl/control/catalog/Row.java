@@ -32,6 +32,7 @@ public sealed interface Row
         Row.RevocationsRow,
         Row.LedgerRow,
         Row.AuditRow,
+        Row.BackupRow,
         Row.BinaryRow,
         Row.SubscriptionRow,
         Row.ReplacedDefaultsRow,
@@ -58,6 +59,7 @@ public sealed interface Row
       case RevocationsRow revocations -> "revocations/" + revocations.scope();
       case LedgerRow row -> row.entry().getKey();
       case AuditRow row -> "audit/" + row.tenantId() + "/" + row.number();
+      case BackupRow _ -> "backup";
       case BinaryRow binary -> "binary/" + binary.sha256();
       case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
       case ReplacedDefaultsRow _ -> "replaced-defaults";
@@ -293,6 +295,9 @@ public sealed interface Row
    */
   record AuditRow(int tenantId, long number, long timeMillis, long changeId, byte[] change)
       implements Row {}
+
+  /** The last backup that was reported as complete. */
+  record BackupRow(long createdAtMillis) implements Row {}
 
   /** See {@link ConnectorBindings}. */
   record ConnectorRow(ConnectorBinding binding) implements Row {}

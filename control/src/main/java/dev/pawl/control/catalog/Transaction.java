@@ -1,6 +1,7 @@
 package dev.pawl.control.catalog;
 
 import dev.pawl.control.catalog.Row.AuditRow;
+import dev.pawl.control.catalog.Row.BackupRow;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.CertificatesRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
@@ -186,6 +187,7 @@ public final class Transaction {
         case NodeRow _, Assignment _, TakeoverRow _ -> hasRouting = true;
         case CountersRow _,
             AuditRow _,
+            BackupRow _,
             BinaryRow _,
             CertificatesRow _,
             ChangeRow _,
@@ -223,7 +225,7 @@ public final class Transaction {
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case Assignment assignment ->
           !before.isEmpty() && assignment.groupId() > before.getPartitionCount();
-      case ClusterRow _, CountersRow _, NodeRow _, ConnectorRow _, AuditRow _ -> false;
+      case ClusterRow _, CountersRow _, NodeRow _, ConnectorRow _, AuditRow _, BackupRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;
     };
@@ -237,7 +239,7 @@ public final class Transaction {
       case ReplacedDefaultsRow _ -> true;
       case TakeoverRow _ -> false;
       case LossesRow _, IncarnationsRow _, LedgerRow _, CertificatesRow _ -> false;
-      case ConnectorRow _, AuditRow _ -> false;
+      case ConnectorRow _, AuditRow _, BackupRow _ -> false;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _, TokenRow _, RestoresRow _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
           false;

@@ -2,6 +2,7 @@ package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.ConnectorBindings;
+import dev.pawl.control.catalog.Row.BackupRow;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ConnectorRow;
 import dev.pawl.control.catalog.Row.RestoresRow;
@@ -80,6 +81,17 @@ final class BackupCommands {
         UnfinishedRestore.listTenants(catalog).stream().map(TenantRow::name).toList(),
         catalog.getCluster().clusterVersion(),
         catalog.getConnectorBindings().getRows().stream().map(ConnectorRow::binding).toList());
+  }
+
+  /** A time in the future would hide the age of later backups, so it counts as the present. */
+  Done recordBackup(long createdAtMillis, long nowMillis) {
+    Checks.requireFeature(catalog, ClusterFeature.BACKUP_AGE, "the age of a backup");
+    BackupRow last = catalog.findLastBackup();
+    long timeMillis = Math.min(createdAtMillis, nowMillis);
+    if (last == null || last.createdAtMillis() < timeMillis || last.createdAtMillis() > nowMillis) {
+      transaction.put(new BackupRow(timeMillis));
+    }
+    return new Done();
   }
 
   /** Removes what an unfinished restore has left, creates the tenants, and reserves stream ids. */

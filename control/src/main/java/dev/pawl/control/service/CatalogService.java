@@ -62,6 +62,7 @@ import dev.pawl.protocol.CatalogRequest.ListWebhooks;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.ReadLedger;
+import dev.pawl.protocol.CatalogRequest.RecordBackup;
 import dev.pawl.protocol.CatalogRequest.RecordChange;
 import dev.pawl.protocol.CatalogRequest.RecordErasure;
 import dev.pawl.protocol.CatalogRequest.RegisterSink;
@@ -361,6 +362,8 @@ public final class CatalogService {
           PartitionGrowth.addPartitions(transaction, totalCount, classifyNodes.get());
       case ListNodes _ -> nodes.listNodes();
       case ExportCatalog _ -> backups.exportCatalog();
+      case RecordBackup(long createdAtMillis) ->
+          backups.recordBackup(createdAtMillis, clock.getEpochMillis());
       case RecordErasure erasure ->
           new LedgerCommands(transaction).recordErasure(erasure, clock.getEpochMillis());
       case RecordChange report ->

@@ -95,7 +95,11 @@ final class BackupRequests {
 
   private void answerWaitingCalls() {
     CutHolder holder =
-        new CutHolder(replica.getLeaderId(), state.getUnusedEpoch(), state.getTimeMillis());
+        new CutHolder(
+            replica.getLeaderId(),
+            state.getUnusedEpoch(),
+            state.getTimeMillis(),
+            cut.findVersion());
     callsAwaitingCut.forEach(call -> call.replyAfterCommit(holder));
     callsAwaitingCut.clear();
   }

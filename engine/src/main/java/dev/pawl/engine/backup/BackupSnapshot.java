@@ -7,6 +7,7 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.CutVersion;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
 import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.Request;
@@ -36,6 +37,7 @@ final class BackupSnapshot {
   private long backupId;
   private long deadlineNanos;
   private @Nullable Runnable onTaken;
+  private @Nullable CutVersion version;
   private @Nullable BackupReader reader;
   private @Nullable SnapshotSource snapshot;
 
@@ -63,6 +65,11 @@ final class BackupSnapshot {
 
   void onCollecting() {
     if (onTaken != null) {
+      version =
+          new CutVersion(
+              replica.getHistoryEpoch(),
+              replica.getAppliedIndex(),
+              directory.getDefinitions().getRevision());
       reader =
           new BackupReader(
               partitionId,
@@ -70,6 +77,11 @@ final class BackupSnapshot {
               directory.getDefinitions(),
               LostVersions.createResolver(state, directory));
     }
+  }
+
+  /** Returns that of the last cut. */
+  @Nullable CutVersion findVersion() {
+    return version;
   }
 
   void onChangesStored() {

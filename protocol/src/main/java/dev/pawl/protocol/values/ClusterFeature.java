@@ -108,7 +108,10 @@ public enum ClusterFeature {
   WEBHOOKS(5),
 
   /** The catalog has an audit log, and a token may have a name and a stream. */
-  AUDIT_LOG(5);
+  AUDIT_LOG(5),
+
+  /** The catalog has the time of the last backup. */
+  BACKUP_AGE(5);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

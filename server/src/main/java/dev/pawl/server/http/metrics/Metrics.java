@@ -120,6 +120,14 @@ public final class Metrics {
     writeReplicas(text, sampler.getStatuses());
     writeReplicaEvents(text);
     writeStorage(text, storage.getMetrics());
+    var lastBackup = node.getCatalog().findLastBackup();
+    if (lastBackup != null) {
+      writeMetric(
+          text,
+          "backup_age_seconds",
+          "Time since the cut of the last complete backup",
+          Math.max(0, System.currentTimeMillis() - lastBackup.createdAtMillis()) / 1000.0);
+    }
     if (certificate != null) {
       writeMetric(
           text,

@@ -55,7 +55,7 @@ final class BackupOperator {
       long startNanos = environment.getNowNanos();
       boolean hadFaults = cluster.getNetwork().hasFaults;
       try {
-        String id = backups.createBackup(new Access(), false).id();
+        String id = backups.createNextBackup(new Access()).id();
         startNanosById.put(id, startNanos);
         endNanosById.put(id, environment.getNowNanos());
         backups.deleteOldBackups(new Access(), KEPT_BACKUP_COUNT);
