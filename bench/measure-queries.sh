@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Times queries over STATE_COUNT JSON states on a temporary three-node cluster, and checks their
 # results against a full listing. Further arguments go to 'pawl module deploy'. Needs curl and jq.
-# Usage: bench/measure-queries.sh [STATE_COUNT [--slices N]]
+# Usage: [PAUSE_SECONDS=5] bench/measure-queries.sh [STATE_COUNT [--slices N]]
 set -euo pipefail
 
 state_count=${1:-100000}
@@ -29,6 +29,10 @@ awk -v count="$state_count" 'BEGIN { srand(); for (row = 0; row < count; row++) 
   jq -Rc 'split(" ") | map(tonumber) | {key: "bus-\(.[0])", state_base64: ({speed: .[1], position: {lat: .[2], lon: 13.4},
     driver: "driver-\(.[0])", faults: ["P0217"], time: 1800000000000} | tojson | @base64)}' >"$directory/states.jsonl"
 run_pawl instance import acme/gps/store --file "$directory/states.jsonl" >/dev/null
+
+# The nodes warm up within seconds of holding instances, and a node's first request connects it.
+sleep "${PAUSE_SECONDS:-5}"
+curl -sS -o /dev/null -H "Authorization: Bearer $token" "$url/v1/tenants/acme/streams/gps/modules/store/instances/bus-0"
 
 for label in 'first query' 'second query' 'third query'; do
   time_query "$label" 'state.speed > 90'

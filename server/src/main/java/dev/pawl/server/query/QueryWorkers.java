@@ -62,6 +62,7 @@ public final class QueryWorkers {
     }
   }
 
+  /** It ends when a query waits, which continues its work. */
   private void warmUp() {
     List<Candidate> candidates = new ArrayList<>();
     for (int index = 0; index < WARM_UP_STATE_COUNT; index++) {
@@ -73,7 +74,7 @@ public final class QueryWorkers {
     }
     InstanceQuery query =
         InstanceQuery.where("state.speed > 90 && state.position.lat < 53.0 || key == ''");
-    for (int index = 0; index < WARM_UP_QUERY_COUNT; index++) {
+    for (int index = 0; index < WARM_UP_QUERY_COUNT && !hasTasks(); index++) {
       var _ = new Session(0, query, Runnable::run).runSlice(candidates);
     }
   }
@@ -83,6 +84,10 @@ public final class QueryWorkers {
       tasksByTenantId.computeIfAbsent(tenantId, _ -> new ArrayDeque<>()).add(task);
     }
     executor.execute(() -> takeNextTask().run());
+  }
+
+  private synchronized boolean hasTasks() {
+    return !tasksByTenantId.isEmpty();
   }
 
   private synchronized Runnable takeNextTask() {
