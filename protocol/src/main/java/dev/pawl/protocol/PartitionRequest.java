@@ -957,7 +957,27 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       long timerCount,
       long backlogBytes,
       long deadLetterCount,
-      long failedUpgradeCount) {}
+      long failedUpgradeCount,
+      long deadLetterBytes) {
+    public StreamUsage(
+        int streamId,
+        long instanceCount,
+        long stateBytes,
+        long timerCount,
+        long backlogBytes,
+        long deadLetterCount,
+        long failedUpgradeCount) {
+      this(
+          streamId,
+          instanceCount,
+          stateBytes,
+          timerCount,
+          backlogBytes,
+          deadLetterCount,
+          failedUpgradeCount,
+          0);
+    }
+  }
 
   /**
    * One round of the lending of quotas, for the catalog's leader.

@@ -54,12 +54,16 @@ public final class EngineMetrics {
     Failure rejection = findCause(tenant, ownRejection, nowNanos);
     switch (rejection.code()) {
       case UNAVAILABLE, NOT_LEADER, OUTCOME_UNKNOWN, OUT_OF_ORDER -> tenant.retries().add(1);
-      default -> {
-        tenant.refusals().add(1);
-        tenant.lastRefusal().setRelease(new TenantMetrics.Refusal(rejection, nowNanos));
-        refusalsByCode.computeIfAbsent(rejection.code(), _ -> new Counter()).add(1);
-      }
+      default -> recordRefusals(tenant, rejection, 1, nowNanos);
     }
+  }
+
+  /** Counts messages that their client does not send again by itself. */
+  public void recordRefusals(
+      TenantMetrics tenant, Failure refusal, int messageCount, long nowNanos) {
+    tenant.refusals().add(messageCount);
+    tenant.lastRefusal().setRelease(new TenantMetrics.Refusal(refusal, nowNanos));
+    refusalsByCode.computeIfAbsent(refusal.code(), _ -> new Counter()).add(messageCount);
   }
 
   private static Failure findCause(TenantMetrics tenant, Failure rejection, long nowNanos) {

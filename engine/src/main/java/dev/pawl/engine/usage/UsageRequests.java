@@ -174,7 +174,8 @@ final class UsageRequests {
         usage.get(Resource.TIMERS),
         usage.get(Resource.BACKLOG_BYTES) + usage.get(Resource.OUTBOX_BYTES),
         usage.get(Resource.DEAD_LETTERS),
-        countInstancesLeftBehind(stream.getId()));
+        countInstancesLeftBehind(stream.getId()),
+        usage.get(Resource.DEAD_LETTER_BYTES));
   }
 
   private long countInstancesLeftBehind(int streamId) {

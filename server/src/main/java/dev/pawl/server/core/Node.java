@@ -1,6 +1,7 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.recovery.EpochFence;
 import dev.pawl.control.rpc.Responder;
@@ -13,6 +14,7 @@ import dev.pawl.engine.runtime.EngineConfig;
 import dev.pawl.engine.runtime.ForwardBudget;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.NodeStatus;
@@ -296,6 +298,16 @@ public final class Node {
   /** See {@link dev.pawl.control.node.RefusalNotifier#reportRefusal}. */
   public void reportRefusal(Principal sender, int streamId) {
     controlLoop.getRefusalNotifier().reportRefusal(sender, streamId);
+  }
+
+  /**
+   * Counts a gateway's refusal of messages for {@code tenant}, if {@code sender} may send to it.
+   */
+  public void countRefusals(Principal sender, String tenant, Failure refusal, int messageCount) {
+    TenantRow row = getCatalog().findTenant(tenant);
+    if (row != null && sender.hasRole(Principal.Role.SEND) && sender.canReach(row.id())) {
+      partitionLoops.getLoop(1).postRefusals(row.id(), refusal, messageCount);
+    }
   }
 
   /** Returns the index of the loop that handles frames with {@code groupId}, valid or not. */

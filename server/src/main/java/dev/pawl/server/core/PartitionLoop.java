@@ -95,6 +95,18 @@ final class PartitionLoop implements NodeLoop {
     intake.addFrame(new ForwardSession(fromNodeId, forwarding), frame);
   }
 
+  /** Counts messages that reached no partition. Thread-safe. */
+  void postRefusals(int tenantId, Failure refusal, int messageCount) {
+    EngineMetrics metrics = engine.getMetrics();
+    post(
+        () ->
+            metrics.recordRefusals(
+                metrics.getOrCreateTenant(tenantId),
+                refusal,
+                messageCount,
+                clock.getMonotonicNanos()));
+  }
+
   /** Runs {@code task} in the next turn, without causing one. */
   void defer(Runnable task) {
     deferredTasks.add(task);

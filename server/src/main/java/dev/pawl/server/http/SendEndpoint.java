@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,23 +102,27 @@ final class SendEndpoint {
     }
     String tenant = exchange.getPathParameter("tenant");
     String stream = exchange.getPathParameter("stream");
-    int streamId = client.findSendStreamId(tenant, stream);
+    KeySource keySource =
+        keyField == null ? new KeySource.Envelope() : new KeySource.Field(keyField);
+    ExtraFields extraFields =
+        keyField == null
+            ? ExtraFields.ofEnvelope(false).withExpectedStream(tenant + "/" + stream)
+            : sequenceField == null
+                ? ExtraFields.NONE
+                : ExtraFields.ofSequence(sequenceField, epochField);
+    int streamId;
+    try {
+      streamId = client.findSendStreamId(tenant, stream);
+    } catch (PawlException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        client.countMissingStream(
+            tenant, e.toFailure(), countRows(exchange, keySource, extraFields));
+      }
+      throw e;
+    }
     Producer producer = client.getProducer();
     byte[] body = exchange.readBody();
-    List<InputRow> rows =
-        keyField == null
-            ? readRows(
-                exchange,
-                body,
-                new KeySource.Envelope(),
-                ExtraFields.ofEnvelope(false).withExpectedStream(tenant + "/" + stream))
-            : readRows(
-                exchange,
-                body,
-                new KeySource.Field(keyField),
-                sequenceField == null
-                    ? ExtraFields.NONE
-                    : ExtraFields.ofSequence(sequenceField, epochField));
+    List<InputRow> rows = readRows(exchange, body, keySource, extraFields);
     List<StreamMessage> messages = new ArrayList<>(rows.size());
     for (InputRow row : rows) {
       messages.add(createMessage(streamId, row));
@@ -169,6 +174,9 @@ final class SendEndpoint {
       if (target.refusal() == null) {
         messages.add(createMessage(target.streamId(), row));
       }
+    }
+    if (messages.size() < rows.size()) {
+      countMissingStreams(client, targets);
     }
     Iterator<SendResult> sent = PawlClient.await(producer.sendBatch(messages)).iterator();
     List<SendResult> results = new ArrayList<>(rows.size());
@@ -265,6 +273,28 @@ final class SendEndpoint {
     List<InputRow> rows = MessageParser.parseMessages(body, keySource, extraFields);
     exchange.reserveMemory(rows.size() * MESSAGE_OVERHEAD_BYTES);
     return rows;
+  }
+
+  /** A body that is refused too counts as one message. */
+  private static int countRows(Exchange exchange, KeySource keySource, ExtraFields extraFields)
+      throws IOException {
+    try {
+      return readRows(exchange, exchange.readBody(), keySource, extraFields).size();
+    } catch (PawlException _) {
+      return 1;
+    }
+  }
+
+  /** Counts the messages whose {@link Target} does not exist, with one task for each tenant. */
+  private static void countMissingStreams(TokenClient client, List<Target> targets) {
+    targets.stream()
+        .filter(
+            target -> target.refusal() != null && target.refusal().code() == ErrorCode.NOT_FOUND)
+        .collect(Collectors.groupingBy(Target::tenant))
+        .forEach(
+            (tenant, missing) ->
+                client.countMissingStream(
+                    tenant, requireNonNull(missing.getLast().refusal()), missing.size()));
   }
 
   private static Target findTarget(TokenClient client, String path, String location) {

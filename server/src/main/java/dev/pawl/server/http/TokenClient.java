@@ -7,6 +7,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -135,6 +136,11 @@ final class TokenClient implements Delegation {
     } catch (PawlException e) {
       return e.getCode() == ErrorCode.UNAVAILABLE;
     }
+  }
+
+  /** Counts messages for a missing stream, which no partition sees, among a tenant's refusals. */
+  void countMissingStream(String tenant, Failure refusal, int messageCount) {
+    node.countRefusals(authentication.principal(), tenant, refusal, messageCount);
   }
 
   /** Holds the timers of a stream, if it exists and the token may send to it. */

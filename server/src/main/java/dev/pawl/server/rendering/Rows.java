@@ -232,7 +232,8 @@ public final class Rows {
         .add("failed_upgrade_count", usage.failedUpgradeCount())
         .add("applied_message_count", source.totals().appliedMessageCount())
         .add("fuel_used", source.totals().fuelUsed())
-        .addTime("history_start", source.historyStartMillis());
+        .addTime("history_start", source.historyStartMillis())
+        .add("dead_letter_bytes", usage.deadLetterBytes());
   }
 
   /** Omits the steps. */

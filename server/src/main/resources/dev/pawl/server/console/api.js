@@ -2,13 +2,18 @@
 
 const TOKEN_STORAGE_KEY = "pawl-token";
 const TIMEOUT_MILLIS = 30_000;
+const POST_TIMEOUT_MILLIS = 600_000;
 const HEALTH_TIMEOUT_MILLIS = 3_000;
+const RETRY_DELAY_MILLIS = 2_000;
 
 /** A browser has six connections to a host, and the health check needs one. */
 const MAX_OPEN_REQUEST_COUNT = 5;
 
 const waitingRequests = [];
 let openRequestCount = 0;
+
+/** An error that the same request may not get later. */
+export class TemporaryError extends Error {}
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
@@ -26,38 +31,60 @@ export function removeToken() {
 }
 
 /** Returns the JSON of `/v1/` and `segments`, or throws an error with the problem's detail. */
-export async function getJson(segments, query = {}, signal = new AbortController().signal) {
+export function getJson(segments, query = {}, signal = new AbortController().signal) {
+  return queueRequest(segments, query, signal, {}, TIMEOUT_MILLIS);
+}
+
+/** Like `getJson`, for a long request with a file as its body. */
+export function postFile(segments, query, file, signal) {
+  return queueRequest(segments, query, signal, { method: "POST", body: file }, POST_TIMEOUT_MILLIS);
+}
+
+async function queueRequest(segments, query, signal, options, timeoutMillis) {
   if (openRequestCount++ >= MAX_OPEN_REQUEST_COUNT) {
     await new Promise((resolve) => waitingRequests.push(resolve));
   }
   try {
     signal.throwIfAborted();
-    return await fetchJson(segments, query, signal);
+    return await fetchJson(segments, query, {
+      ...options,
+      signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMillis)]),
+    });
   } finally {
     openRequestCount--;
     waitingRequests.shift()?.();
   }
 }
 
-async function fetchJson(segments, query, signal) {
+async function fetchJson(segments, query, options) {
   const path = segments.map(encodeSegment).join("/");
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}` },
-    signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MILLIS)]),
+    ...options,
   }).catch(() => {
-    throw new Error("The node did not answer.");
+    throw new TemporaryError("The node did not answer.");
   });
   if (!response.headers.get("Content-Type")?.includes("json")) {
-    throw new Error(`A proxy in front of the node answered with status ${response.status}.`);
+    throw new TemporaryError(
+      `A proxy in front of the node answered with status ${response.status}.`,
+    );
   }
   const body = JSON.parse(await response.text(), keepLargeIntegers);
   if (response.status === 401) {
     window.dispatchEvent(new Event("tokenrefused"));
   }
   if (!response.ok) {
-    throw new Error(`${body.code}: ${body.detail}`);
+    const isTemporary = response.status === 429 || response.status > 500;
+    throw new (isTemporary ? TemporaryError : Error)(`${body.code}: ${body.detail}`);
   }
   return body;
+}
+
+/** Resolves when it is time to repeat a request, and the tab is visible. */
+export async function waitToRepeat(delayMillis = RETRY_DELAY_MILLIS) {
+  do {
+    await new Promise((resolve) => setTimeout(resolve, delayMillis));
+  } while (document.hidden);
 }
 
 export function isNodeAnswering() {

@@ -30,23 +30,32 @@ export async function loadInstance(streamPath, module, key, signal) {
   ];
 }
 
-function getLetterText({ key, module, id, reason }) {
-  return [key, module, id, reason].join("\n");
-}
-
+/** Past its size limit, a search goes on for the dead letters whose key is exactly `text`. */
 async function searchDeadLetters(streamPath, text, signal) {
   const rows = [];
   let sizeBytes = 0;
+  let totalCount = 0;
+  let isComplete = true;
   let query = {};
-  while (query !== null && sizeBytes < MAX_DEAD_LETTER_BYTES) {
+  while (query !== null && (isComplete || text !== "")) {
     signal.throwIfAborted();
     const page = await getJson([...streamPath, "dead-letters"], query);
-    const matches = page.dead_letters.filter((letter) => getLetterText(letter).includes(text));
-    rows.push(...matches);
-    sizeBytes += JSON.stringify(matches).length;
+    totalCount += page.dead_letters.length;
+    for (const letter of page.dead_letters) {
+      const { key, module, id, reason } = letter;
+      if (![key, module, id, reason].join("\n").includes(text)) {
+        continue;
+      }
+      if (sizeBytes < MAX_DEAD_LETTER_BYTES * (key === text ? 2 : 1)) {
+        rows.push(letter);
+        sizeBytes += JSON.stringify(letter).length;
+      } else {
+        isComplete = false;
+      }
+    }
     query = page.next_page_token === null ? null : { page_token: page.next_page_token };
   }
-  return { rows, notice: query === null ? "" : "There are more; the filter searches all." };
+  return { rows, totalCount, notice: isComplete ? "" : "There are more; the filter searches all." };
 }
 
 async function searchLogs(streamPath, text, signal) {
@@ -65,13 +74,7 @@ export async function loadDeadLetters(streamPath, selectInstance, signal) {
     { title: "Input", style: "text", render: (letter) => createInputDetails(letter.input_base64) },
   ];
   const search = searchDeadLetters.bind(null, streamPath);
-  return createPagedTable(
-    columns,
-    await search("", signal),
-    getLetterText,
-    "No dead letters.",
-    search,
-  );
+  return createPagedTable(columns, await search("", signal), "No dead letters.", search);
 }
 
 export async function loadLogs(streamPath, selectInstance, signal) {
@@ -79,24 +82,21 @@ export async function loadLogs(streamPath, selectInstance, signal) {
     ...createEventColumns(selectInstance),
     { title: "Text", style: "text", render: (line) => createElement("code", {}, line.text) },
   ];
-  const getText = ({ key, module, text }) => [key, module, text].join("\n");
   const search = searchLogs.bind(null, streamPath);
-  return createPagedTable(
-    columns,
-    await search("", signal),
-    getText,
-    "No recent log lines.",
-    search,
-  );
+  return createPagedTable(columns, await search("", signal), "No recent log lines.", search);
+}
+
+/** A click on a key passes its row to `selectInstance`. */
+export function createKeyColumn(selectInstance) {
+  const render = (row) => createButton(row.key || "(empty key)", () => selectInstance(row), "link");
+  return { title: "Key", style: "text", render };
 }
 
 function createEventColumns(selectInstance) {
-  const createKeyButton = (event) =>
-    createButton(event.key || "(empty key)", () => selectInstance(event), "link");
   return [
     { title: "Time (UTC)", render: (event) => formatTime(event.time_millis) },
     { title: "Module", render: (event) => event.module },
-    { title: "Key", style: "text", render: createKeyButton },
+    createKeyColumn(selectInstance),
   ];
 }
 

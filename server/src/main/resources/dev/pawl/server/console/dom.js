@@ -1,6 +1,9 @@
 // Builds elements. A string is always added as a text node, and never parsed as markup.
 
+import { TemporaryError, waitToRepeat } from "./api.js";
+
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const MAX_EXCERPT_LENGTH = 300;
 
 const latestLoads = new WeakMap();
 
@@ -51,6 +54,11 @@ export function createFact(term, ...value) {
   return createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, ...value));
 }
 
+export function createExcerpt(text) {
+  const isLong = text.length > MAX_EXCERPT_LENGTH;
+  return createElement("code", {}, isLong ? `${text.slice(0, MAX_EXCERPT_LENGTH)}…` : text);
+}
+
 /** Changes an element's text only if it differs, so that screen readers announce it once. */
 export function setText(element, text) {
   if (element.textContent !== text) {
@@ -58,24 +66,47 @@ export function setText(element, text) {
   }
 }
 
-/** Replaces an element's children, and keeps the keyboard focus on a link that is still there. */
+/**
+ * Replaces an element's children, and keeps the keyboard focus on a link that is still there.
+ * It omits the update during a click, which a browser drops if its target is replaced.
+ */
 export function replaceContent(element, ...children) {
+  if (element.matches(":active")) {
+    return;
+  }
   const focusedHref = element.contains(document.activeElement) && document.activeElement.href;
   element.replaceChildren(...children);
   [...element.querySelectorAll("a")].find((link) => link.href === focusedHref)?.focus();
 }
 
-/** Shows the nodes that `load` returns, or its error. A later load aborts its signal. */
-export async function loadContent(element, load) {
+/**
+ * Shows the nodes that `load` returns, or its error, and repeats it after a temporary error.
+ * With `refreshMillis`, it also does so after a success. A later load aborts its signal.
+ */
+export async function loadContent(element, load, { refreshMillis, isRetried = true } = {}) {
   latestLoads.get(element)?.abort();
   const controller = new AbortController();
+  const { signal } = controller;
   latestLoads.set(element, controller);
   element.replaceChildren(createElement("p", { class: "empty" }, "Loading…"));
-  const children = await load(controller.signal).catch((error) => [
-    createElement("p", { class: "error", role: "alert" }, error.message),
-  ]);
-  if (!controller.signal.aborted) {
-    element.replaceChildren(...children);
+  while (!signal.aborted) {
+    const { children, error } = await load(signal).then(
+      (children) => ({ children }),
+      (error) => ({ error }),
+    );
+    if (signal.aborted) {
+      return;
+    }
+    element.replaceChildren(
+      ...(children ?? [createElement("p", { class: "error", role: "alert" }, error.message)]),
+    );
+    const isRepeated = error ? isRetried && error instanceof TemporaryError : refreshMillis;
+    if (!isRepeated) {
+      return;
+    }
+    do {
+      await waitToRepeat(refreshMillis);
+    } while (!signal.aborted && !element.checkVisibility());
   }
 }
 

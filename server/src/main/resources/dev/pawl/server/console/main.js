@@ -1,6 +1,6 @@
 // The entry point: signs in, and shows the page that the URL's fragment names.
 
-import { getJson, hasToken, removeToken, setToken } from "./api.js";
+import { getJson, hasToken, removeToken, setToken, TemporaryError, waitToRepeat } from "./api.js";
 import { watchNode } from "./connection.js";
 import { getElement, setText } from "./dom.js";
 import { startOverview } from "./overview.js";
@@ -18,8 +18,15 @@ async function signIn(token) {
     if (caller.role === "send") {
       throw new Error("The console needs the role read, consume or admin, not the role send.");
     }
+    setText(getElement("connection-error"), "");
     startConsole(caller);
   } catch (error) {
+    if (token === undefined && error instanceof TemporaryError) {
+      setText(getElement("connection-error"), `${error.message} Trying again…`);
+      await waitToRepeat();
+      return signIn();
+    }
+    setText(getElement("connection-error"), "");
     removeToken();
     setText(getElement("sign-in-error"), error.message);
     showSignIn();
@@ -61,7 +68,7 @@ function startConsole(caller) {
     `${caller.is_cluster_wide ? "Cluster-wide" : "Tenant"} ${caller.role} token`,
   );
   startOverview(caller.is_cluster_wide);
-  startStreams(caller.is_cluster_wide);
+  startStreams(caller);
   watchNode(caller.node_id, caller.other_hosts);
   window.addEventListener("nodereturned", showPage);
   window.addEventListener("tokenrefused", onTokenRefused, { once: true });

@@ -6,13 +6,11 @@ import { formatCount } from "./format.js";
 const PAGE_SIZE = 25;
 
 /**
- * `getText` returns what the filter searches in a row. The controls stay, and so keep the focus.
- * If `rows` are not all, `search` loads those that match a text, with a notice if it omits any.
+ * `search` returns the `rows` that match a text, a `notice` if it omits any, and maybe the
+ * `totalCount` that it searched. `unfiltered` is its result for no text. The controls stay, and so
+ * keep the focus.
  */
-export function createPagedTable(columns, { rows, notice }, getText, emptyText, search) {
-  if (rows.length === 0) {
-    return [createTable(columns, rows, emptyText)];
-  }
+export function createPagedTable(columns, unfiltered, emptyText, search) {
   const filter = createElement("input", { type: "search", autocomplete: "off" });
   const summary = createElement("span", { class: "muted", role: "status" });
   const previous = createButton("Previous", () => showPage(start - PAGE_SIZE));
@@ -20,7 +18,8 @@ export function createPagedTable(columns, { rows, notice }, getText, emptyText, 
   const body = createElement("div", {});
   const page = createElement("div", {});
   const warning = createElement("p", { class: "warning" });
-  let matches = rows;
+  let matches = [];
+  let totalCount;
   let start = 0;
   let lastSearch = Promise.resolve();
 
@@ -35,12 +34,15 @@ export function createPagedTable(columns, { rows, notice }, getText, emptyText, 
 
   async function loadMatches(signal) {
     const text = filter.value;
-    const found =
-      notice === "" || text === ""
-        ? { rows: rows.filter((row) => getText(row).includes(text)), notice }
-        : await searchAfterLast(text, signal);
+    const found = await searchAfterLast(text, signal);
     signal.throwIfAborted();
-    matches = found.rows;
+    return showMatches(found, text);
+  }
+
+  function showMatches(found, text) {
+    // The rows of exactly that key come first.
+    matches = found.rows.toSorted((left, right) => (right.key === text) - (left.key === text));
+    totalCount = found.totalCount;
     setText(warning, found.notice);
     warning.hidden = found.notice === "";
     showPage(0);
@@ -54,21 +56,32 @@ export function createPagedTable(columns, { rows, notice }, getText, emptyText, 
     start = newStart;
     const end = Math.min(start + PAGE_SIZE, matches.length);
     const range = `${formatCount(Math.min(start + 1, end))} to ${formatCount(end)}`;
-    const total = notice === "" ? `, among ${formatCount(rows.length)}` : "";
+    const total = totalCount === undefined ? "" : `, among ${formatCount(totalCount)}`;
     const suffix = filter.value === "" ? "" : ` that match${total}`;
     setText(summary, `${range} of ${formatCount(matches.length)}${suffix}`);
     // A button that became disabled would lose the focus.
     previous.ariaDisabled = start === 0;
     next.ariaDisabled = end === matches.length;
-    page.replaceChildren(createTable(columns, matches.slice(start, end), "Nothing matches."));
+    const text = filter.value === "" ? emptyText : "Nothing matches.";
+    page.replaceChildren(createTable(columns, matches.slice(start, end), text));
   }
 
   filter.addEventListener("input", () => loadContent(body, loadMatches));
-  loadContent(body, loadMatches);
+  body.append(...showMatches(unfiltered, null));
   const label = createElement("label", { class: "wide" }, "Filter ", filter);
   return [
     warning,
     createElement("div", { class: "fields pager" }, label, summary, previous, next),
     body,
   ];
+}
+
+/** Like `createPagedTable`, for `rows` that are loaded. The filter searches `key` and `text`. */
+export function createLocalTable(columns, rows, notice, emptyText) {
+  const search = (text) => ({
+    rows: rows.filter((row) => `${row.key}\n${row.text}`.includes(text)),
+    totalCount: rows.length,
+    notice,
+  });
+  return createPagedTable(columns, search(""), emptyText, search);
 }

@@ -1,10 +1,14 @@
 // The streams page: chooses a tenant and a stream, and shows that stream's details.
 
-import { getJson } from "./api.js";
+import { getJson, TemporaryError, waitToRepeat } from "./api.js";
+import { loadBacktest } from "./backtest.js";
 import { loadDeadLetters, loadInstance, loadLogs } from "./details.js";
 import { getElement, loadContent, setText } from "./dom.js";
 import { loadRollouts } from "./rollouts.js";
-import { createModuleTable, loadQuotaUse, loadSubscriptions } from "./summary.js";
+import { loadMatches } from "./search.js";
+import { createModuleTable, loadQuotaUse, loadSubscriptions, loadVersions } from "./summary.js";
+
+const REFRESHED = { refreshMillis: 3_000 };
 
 const tenantSelect = getElement("tenant");
 const streamSelect = getElement("stream");
@@ -17,8 +21,8 @@ let isClusterWide = false;
 /** An input drops line breaks, which a key may have. So a clicked key stays until it is edited. */
 let clickedKey = null;
 
-export function startStreams(isTokenClusterWide) {
-  isClusterWide = isTokenClusterWide;
+export function startStreams(caller) {
+  isClusterWide = caller.is_cluster_wide;
   keyInput.addEventListener("input", () => {
     clickedKey = null;
   });
@@ -34,18 +38,29 @@ export function startStreams(isTokenClusterWide) {
   getElement("reload").addEventListener("click", () =>
     showStreams(...location.hash.split("/").slice(1)),
   );
-  getElement("look-up").addEventListener("submit", (event) => {
+  onSubmit("look-up", showInstance);
+  onSubmit("search", showMatches);
+  onSubmit("backtest", showBacktest);
+  getElement("backtest-card").hidden = caller.role !== "admin";
+}
+
+function onSubmit(formId, action) {
+  getElement(formId).addEventListener("submit", (event) => {
     event.preventDefault();
-    showInstance();
+    action();
   });
 }
 
 /** Without a name, it shows the current or else the first tenant, or its first stream. */
 export async function showStreams(tenantName = tenantSelect.value, streamName = "") {
-  const loadNumber = ++latestLoadNumber;
   getElement("stream-details").hidden = true;
   setText(getElement("streams-error"), "");
   setText(getElement("streams-status"), "Loading…");
+  await loadStreams(tenantName, streamName, ++latestLoadNumber);
+}
+
+/** Repeats itself after a temporary error, until a later load starts. */
+async function loadStreams(tenantName, streamName, loadNumber) {
   try {
     const { tenants } = await getJson(["tenants"]);
     if (loadNumber !== latestLoadNumber) {
@@ -57,12 +72,19 @@ export async function showStreams(tenantName = tenantSelect.value, streamName = 
       : { streams: [] };
     if (loadNumber === latestLoadNumber) {
       streamSelect.disabled = false;
+      setText(getElement("streams-error"), "");
       showStream(selectItem(streamSelect, streams, streamName, "stream"));
     }
   } catch (error) {
     if (loadNumber === latestLoadNumber) {
       setText(getElement("streams-status"), "");
       setText(getElement("streams-error"), error.message);
+    }
+    if (error instanceof TemporaryError) {
+      await waitToRepeat();
+      if (loadNumber === latestLoadNumber) {
+        loadStreams(tenantName, streamName, loadNumber);
+      }
     }
   }
 }
@@ -88,16 +110,26 @@ function showStream(stream) {
   }
   const path = getStreamPath();
   getElement("stream-details").hidden = false;
-  setOptions(moduleSelect, stream.modules, moduleSelect.value);
-  getElement("modules").replaceChildren(createModuleTable(stream.modules));
+  for (const select of document.querySelectorAll("select[data-modules]")) {
+    setOptions(select, stream.modules, select.value);
+  }
+  const showVersions = (module) =>
+    loadContent(getElement("versions"), (signal) => loadVersions(path, module, signal));
+  getElement("modules").replaceChildren(createModuleTable(stream.modules, showVersions));
   loadContent(getElement("rollouts"), (signal) => loadRollouts(path, stream.modules, signal));
-  loadContent(getElement("subscriptions"), (signal) =>
-    loadSubscriptions(path, isClusterWide, signal),
+  loadContent(
+    getElement("subscriptions"),
+    (signal) => loadSubscriptions(path, isClusterWide, signal),
+    REFRESHED,
   );
-  loadContent(getElement("quota-use"), (signal) =>
-    loadQuotaUse(tenantSelect.value, stream.name, signal),
+  loadContent(
+    getElement("quota-use"),
+    (signal) => loadQuotaUse(path[1], stream.name, signal),
+    REFRESHED,
   );
-  loadContent(getElement("instance"), async () => []);
+  for (const id of ["versions", "matches", "instance", "findings"]) {
+    loadContent(getElement(id), async () => []);
+  }
   loadContent(getElement("dead-letters"), (signal) =>
     loadDeadLetters(path, selectInstance, signal),
   );
@@ -120,6 +152,31 @@ function showInstance(module = moduleSelect.value, key = clickedKey ?? keyInput.
   loadContent(getElement("instance"), (signal) =>
     loadInstance(getStreamPath(), module, key, signal),
   );
+}
+
+function showMatches() {
+  const [where, fields] = ["where", "fields"].map((id) => getElement(id).value.trim());
+  showModuleReport("search-module", "matches", (path, selectRow, signal) =>
+    loadMatches(path, where, fields, selectRow, signal),
+  );
+}
+
+function showBacktest() {
+  const [file] = getElement("backtest-file").files;
+  const since = getElement("since").value.trim();
+  showModuleReport("backtest-module", "findings", (path, selectRow, signal) =>
+    loadBacktest(path, file, since, selectRow, signal),
+  );
+}
+
+/** A report reads every instance of the selected module, so only the user repeats it. */
+function showModuleReport(selectId, reportId, load) {
+  const module = getElement(selectId).value;
+  const path = [...getStreamPath(), "modules", module];
+  const selectRow = ({ key }) => selectInstance({ module, key });
+  loadContent(getElement(reportId), (signal) => load(path, selectRow, signal), {
+    isRetried: false,
+  });
 }
 
 function getStreamPath() {

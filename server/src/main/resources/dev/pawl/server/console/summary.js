@@ -1,24 +1,43 @@
 // Loads what a stream consists of and uses, and returns it as elements.
 
 import { getJson } from "./api.js";
-import { createTable } from "./dom.js";
+import { createButton, createElement, createTable } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 
+/** The title, the field of the usage and, if it differs, that of the quota. */
 const QUOTA_FIELDS = [
   ["Instances", "instance_count"],
   ["State bytes", "state_bytes"],
   ["Timers", "timer_count"],
   ["Backlog bytes", "backlog_bytes"],
+  ["Dead letter bytes", "dead_letter_bytes", "backlog_bytes"],
 ];
 
-export function createModuleTable(modules) {
-  const columns = [
-    { title: "Module", style: "text", render: (module) => module.name },
-    { title: "Version", style: "number", render: (module) => module.version },
-    { title: "Bytes", style: "number", render: (module) => formatCount(module.size_bytes) },
-    { title: "Deployed (UTC)", render: (module) => formatTime(module.deployed_at_millis) },
-  ];
+const VERSION_COLUMNS = [
+  { title: "Version", style: "number", render: (row) => row.version },
+  { title: "Bytes", style: "number", render: (row) => formatCount(row.size_bytes) },
+  { title: "Deployed (UTC)", render: (row) => formatTime(row.deployed_at_millis) },
+];
+
+/** A click on a module's name passes it to `selectModule`. */
+export function createModuleTable(modules, selectModule) {
+  const render = ({ name }) => createButton(name, () => selectModule(name), "link");
+  const columns = [{ title: "Module", style: "text", render }, ...VERSION_COLUMNS];
   return createTable(columns, modules, "No modules.");
+}
+
+export async function loadVersions(streamPath, module, signal) {
+  const { versions } = await getJson([...streamPath, "modules", module, "versions"], {}, signal);
+  const columns = [
+    ...VERSION_COLUMNS,
+    { title: "Layout", style: "number", render: (row) => row.layout },
+    { title: "Rollback to", style: "number", render: (row) => row.rollback_to ?? "" },
+    { title: "SHA-256", render: (row) => createElement("code", {}, row.sha256.slice(0, 8)) },
+  ];
+  return [
+    createElement("p", {}, `Versions of ${module}, newest first`),
+    createTable(columns, versions.toReversed(), ""),
+  ];
 }
 
 export async function loadSubscriptions(streamPath, isClusterWide, signal) {
@@ -47,14 +66,23 @@ export async function loadQuotaUse(tenant, stream, signal) {
     getJson(["tenants", tenant, "quotas"], {}, signal),
     getJson(["tenants", tenant, "usage"], {}, signal),
   ]);
-  const sumField = (rows, field) =>
-    formatCount(rows.reduce((sum, row) => sum + Number(row[field]), 0));
   const own = streams.filter((row) => row.stream === stream);
+  const rows = QUOTA_FIELDS.map(([title, field, quotaField = field]) => {
+    const sumField = (usages) => usages.reduce((sum, usage) => sum + Number(usage[field]), 0);
+    return { title, own: sumField(own), total: sumField(streams), quota: quotas[quotaField] };
+  });
   const columns = [
-    { title: "Resource", render: ([title]) => title },
-    { title: "Stream", style: "number", render: ([, field]) => sumField(own, field) },
-    { title: "Tenant", style: "number", render: ([, field]) => sumField(streams, field) },
-    { title: "Quota", style: "number", render: ([, field]) => formatCount(quotas[field]) },
+    { title: "Resource", render: (row) => row.title },
+    { title: "Stream", style: "number", render: (row) => formatCount(row.own) },
+    { title: "Tenant", style: "number", render: (row) => formatCount(row.total) },
+    { title: "Quota", style: "number", render: (row) => formatCount(row.quota) },
+    { title: "Used", style: "number", render: describeUse },
   ];
-  return [createTable(columns, QUOTA_FIELDS, "")];
+  return [createTable(columns, rows, "")];
+}
+
+function describeUse({ total, quota }) {
+  return total >= Number(quota)
+    ? createElement("span", { class: "badge warning" }, "Full")
+    : `${Math.floor((100 * total) / Number(quota))}%`;
 }

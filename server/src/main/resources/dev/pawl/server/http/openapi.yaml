@@ -1490,7 +1490,7 @@ components:
         streams: { type: array, items: { $ref: "#/components/schemas/Usage" } }
     Usage:
       type: object
-      required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, failed_upgrade_count, applied_message_count, fuel_used, history_start_millis]
+      required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, dead_letter_bytes, failed_upgrade_count, applied_message_count, fuel_used, history_start_millis]
       properties:
         tenant: { type: string, description: "Present in the usage of all tenants." }
         stream: { type: [string, "null"], description: "Null for the totals of the removed streams." }
@@ -1502,6 +1502,7 @@ components:
         timer_count: { type: integer, format: int64 }
         backlog_bytes: { type: integer, format: int64 }
         dead_letter_count: { type: integer, format: int64 }
+        dead_letter_bytes: { type: integer, format: int64, description: "Their allowance has the size of the quota backlog_bytes." }
         failed_upgrade_count: { type: integer, format: int64 }
     TokenList:
       type: object

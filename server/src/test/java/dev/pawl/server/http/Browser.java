@@ -15,6 +15,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -54,6 +55,16 @@ final class Browser implements AutoCloseable {
     driver.get(url);
   }
 
+  void switchToWindow(String name) {
+    driver.switchTo().window(name);
+  }
+
+  /** Closes the current window, and returns to the only other one. */
+  void closeWindow() {
+    driver.close();
+    switchToWindow(driver.getWindowHandles().iterator().next());
+  }
+
   void setScreenWidth(int widthPixels) {
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
@@ -63,6 +74,23 @@ final class Browser implements AutoCloseable {
   /** Waits until a visible element matches. */
   WebElement findElement(String selector) {
     return driver.findElement(By.cssSelector(selector + ":not([hidden], [hidden] *)"));
+  }
+
+  /** Presses the mouse button on the element that matches now, and keeps it down. */
+  void pressMouse(String selector) {
+    List<?> center =
+        (List<?>)
+            evaluate(
+                "(box => [box.x + box.width / 2, box.y + box.height / 2].map(Math.round))(document.querySelector(arguments[0]).getBoundingClientRect())",
+                selector);
+    new Actions(driver)
+        .moveToLocation(((Number) center.get(0)).intValue(), ((Number) center.get(1)).intValue())
+        .clickAndHold()
+        .perform();
+  }
+
+  void releaseMouse() {
+    new Actions(driver).release().perform();
   }
 
   Object evaluate(String expression, Object... arguments) {

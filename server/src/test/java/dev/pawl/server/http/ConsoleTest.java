@@ -7,13 +7,17 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Principal;
 import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** Uses the console of a real cluster in a real browser. */
@@ -56,14 +60,17 @@ class ConsoleTest extends HttpTestBase {
     private final CompletableFuture<?> sending;
 
     Load(Caller caller) {
-      sending =
-          CompletableFuture.runAsync(() -> sendUntilClosed(caller), Thread::startVirtualThread);
+      this(() -> caller.callSuccessfully("POST", "/messages", createBatch(10)));
     }
 
-    private void sendUntilClosed(Caller caller) {
+    Load(Callable<?> send) {
+      sending = CompletableFuture.runAsync(() -> sendUntilClosed(send), Thread::startVirtualThread);
+    }
+
+    private void sendUntilClosed(Callable<?> send) {
       try {
         while (!isClosed.get()) {
-          caller.callSuccessfully("POST", "/messages", createBatch(10));
+          send.call();
           Thread.sleep(50);
         }
       } catch (Exception e) {
@@ -155,11 +162,7 @@ class ConsoleTest extends HttpTestBase {
   @Test
   void keepsKeysPayloadsAndLogsAsText() throws Exception {
     Caller caller = createTenant("markup");
-    try (PawlClient client = cluster.connect()) {
-      client
-          .getAdmin()
-          .deployModule("markup", "gps", "faulty", WatCompiler.compile(LOG_AND_TRAP_WAT), false);
-    }
+    deployTrappingModule("markup");
     signIn(caller.token());
     caller.callSuccessfully(
         "POST", "/messages", JSON.writeValueAsString(Map.of("key", MARKUP, "payload", MARKUP)));
@@ -211,11 +214,7 @@ class ConsoleTest extends HttpTestBase {
   @Test
   void summarizesAStreamAndFindsOneOfManyDeadLetters() throws Exception {
     Caller caller = createTenant("letters");
-    try (PawlClient client = cluster.connect()) {
-      client
-          .getAdmin()
-          .deployModule("letters", "gps", "faulty", WatCompiler.compile(LOG_AND_TRAP_WAT), false);
-    }
+    deployTrappingModule("letters");
     caller.callSuccessfully("POST", "/messages", createBatch(300));
     signIn(caller.token());
     browser.findElement("nav a[href='#streams']").click();
@@ -415,6 +414,157 @@ class ConsoleTest extends HttpTestBase {
                 .get("other_hosts")
                 .toString())
         .isEqualTo("[\"127.0.0.1\"]");
+  }
+
+  @Test
+  void filtersFindNewDeadLettersWithTheExactKeyFirstAndTheLagAdvances() throws Exception {
+    Caller caller = createTenant("fresh");
+    deployTrappingModule("fresh");
+    caller.callSuccessfully("POST", "/messages", MESSAGE);
+    openStream(caller.token(), "fresh/gps");
+    browser.waitForText("#dead-letters .pager", "1 to 1 of 1");
+    browser.waitForText("#subscriptions [data-title=Pending]", "1"::equals);
+
+    caller.callSuccessfully("POST", "/messages", createBatch(500));
+    browser.findElement("#dead-letters input").sendKeys("key-4");
+
+    browser.waitForText("#dead-letters .pager", "of 111 that match");
+    assertThat(browser.getText("#dead-letters tbody tr:first-child [data-title=Key]"))
+        .isEqualTo("key-4");
+    browser.waitForText("#subscriptions [data-title=Pending]", "501"::equals);
+  }
+
+  @Test
+  void showsTheQuotaThatDeadLettersFill() throws Exception {
+    Caller caller = createTenant("full");
+    caller.callSuccessfully("PUT", "/modules/echo", "export function onMessage() { throw 1; }");
+    caller.callSuccessfully(
+        "POST",
+        "/messages",
+        JSON.writeValueAsString(Map.of("key", "k", "payload", "x".repeat(50_000))));
+    operator.callSuccessfully("PATCH", "/v1/tenants/full/quotas", "{\"backlog_bytes\":10000}");
+
+    openStream(caller.token(), "full/gps");
+
+    browser.waitForText(
+        "#quota-use tr:has(.warning)", text -> text.matches("Dead letter bytes50,.*10,000Full"));
+  }
+
+  @Test
+  void showsSendsToAMissingStreamAsRefusals() throws Exception {
+    Caller caller = createTenant("typo");
+    signIn(caller.token());
+    for (String stream : List.of("by-path", "by-field")) {
+      String path =
+          stream.equals("by-path") ? "/v1/tenants/typo/streams/by-path/messages" : "/v1/messages";
+      String body = "{\"stream\":\"typo/%s\",\"key\":\"k\",\"payload\":1}".formatted(stream);
+      try (var _ = new Load(() -> caller.withPrefix("").call("POST", path, body))) {
+        browser.waitForText("#tenants [data-title=Reason]", stream);
+      }
+    }
+  }
+
+  @Test
+  void clickOnABusiestTenantOutlastsAnUpdate() throws Exception {
+    Caller caller = createTenant("clicked");
+    signIn(caller.token());
+    try (var _ = new Load(caller)) {
+      browser.waitForText("#tenants a", "clicked");
+      browser.pressMouse("#tenants a");
+      browser.evaluate("document.getElementById('totals').append('stale')");
+      browser.waitForText("#totals", text -> !text.contains("stale"));
+      browser.releaseMouse();
+    }
+
+    browser.waitForText("#modules", "echo");
+  }
+
+  @Test
+  void staysSignedInAndRecoversAfterTheMajorityWasLost() throws Exception {
+    Caller caller = createTenant("outage").withPrefix("");
+    Caller isolated = new Caller(1, caller.token(), "");
+    openStream(caller.token(), "outage/gps");
+    browser.waitForText("#modules", "echo");
+
+    cluster.pause(2);
+    cluster.pause(3);
+    try {
+      while (isolated.call("GET", "/v1/caller", "").statusCode() == 200) {
+        Thread.sleep(100);
+      }
+      browser.findElement("#reload").click();
+      browser.waitForText("#streams-error", "UNAVAILABLE");
+      browser.evaluate("void open(location.href, 'reloaded')");
+      browser.switchToWindow("reloaded");
+      browser.waitForText(".error", "UNAVAILABLE");
+    } finally {
+      cluster.resume(2);
+      cluster.resume(3);
+      cluster.waitUntilReady();
+    }
+
+    browser.waitForText("#modules", "echo");
+    browser.closeWindow();
+    browser.waitForText("#streams-error", String::isEmpty);
+    browser.findElement("#stream-details");
+  }
+
+  @Test
+  void listsVersionsAndSearchesStates() throws Exception {
+    Caller caller = createTenant("states");
+    caller.callSuccessfully(
+        "POST",
+        "/messages",
+        JSON.writeValueAsString(
+            List.of(
+                Map.of("key", "fast", "payload", Map.of("speed", 93, "note", MARKUP)),
+                Map.of("key", "slow", "payload", Map.of("speed", 40)),
+                Map.of("key", MARKUP, "payload", "binary"))));
+    caller.callSuccessfully("PUT", "/modules/echo", "export function onMessage() {}");
+    openStream(caller.token(), "states/gps");
+
+    browser.findElement("#modules button").click();
+    browser.waitForText("#versions [data-title=Version]", "2,1"::equals);
+    browser.findElement("#where").sendKeys("state.speed > 90", Keys.ENTER);
+    browser.waitForText("#matches [data-title=Key]", "fast"::equals);
+    assertThat(browser.getText("#matches .warning")).contains("Unreadable instances: 1", MARKUP);
+    browser.findElement("#fields").sendKeys("speed", Keys.ENTER);
+    browser.waitForText("#matches [data-title=Fields]", "{\"speed\":93}"::equals);
+    browser.findElement("#matches td button").click();
+    browser.waitForText("#instance pre", "onerror");
+    assertThat(browser.evaluate("document.querySelectorAll('main img, main b').length"))
+        .isEqualTo(0L);
+    assertThat(browser.takeErrors()).isEmpty();
+
+    browser.findElement("#where").sendKeys(" &&", Keys.ENTER);
+    browser.waitForText("#matches", "where is invalid");
+  }
+
+  @Test
+  void showsTheOutputsThatABacktestAddsAndRemoves(@TempDir Path directory) throws Exception {
+    Caller caller = createTenant("tried");
+    caller.callSuccessfully("POST", "/messages", MESSAGE);
+    Path file =
+        Files.writeString(
+            directory.resolve("rule.js"),
+            "export function onMessage(message, context) { context.emit('<b>new</b>'); }");
+    openStream(caller.token(), "tried/gps");
+
+    browser.findElement("#backtest-file").sendKeys(file.toString());
+    browser.findElement("#backtest button").click();
+
+    browser.waitForText("#findings .facts", "Added outputs1Removed outputs1");
+    assertThat(browser.getText("#findings code").split(","))
+        .containsExactlyInAnyOrder("v", "\"<b>new</b>\"");
+    assertThat(browser.takeErrors()).isEmpty();
+  }
+
+  private static void deployTrappingModule(String tenant) throws Exception {
+    try (PawlClient client = cluster.connect()) {
+      client
+          .getAdmin()
+          .deployModule(tenant, "gps", "faulty", WatCompiler.compile(LOG_AND_TRAP_WAT), false);
+    }
   }
 
   private static void openStream(String token, String path) {

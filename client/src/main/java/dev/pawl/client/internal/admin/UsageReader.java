@@ -41,6 +41,7 @@ public record UsageReader(ClusterClient client, NameResolver names) {
         left.timerCount() + right.timerCount(),
         left.backlogBytes() + right.backlogBytes(),
         left.deadLetterCount() + right.deadLetterCount(),
-        left.failedUpgradeCount() + right.failedUpgradeCount());
+        left.failedUpgradeCount() + right.failedUpgradeCount(),
+        left.deadLetterBytes() + right.deadLetterBytes());
   }
 }
