@@ -52,7 +52,7 @@ class LargeWritesTest {
   @Test
   void messageWhoseOutputsExceedASmallNodesLimitIsRefusedWithoutEffect() {
     NodeMemory.Capacities capacities =
-        new NodeMemory.Capacities(1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 1, 4 << 20);
+        new NodeMemory.Capacities(1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 1, 4 << 20, 0);
     PartitionFixture fixture =
         new PartitionFixture(
             () -> new EngineConfig(1 << 30, 1 << 30, 1, new NodeMemory(capacities, () -> 0)));

@@ -300,6 +300,39 @@ class MemoryBoundsTest {
   }
 
   @Test
+  void streamTablesLeaveRoomForHttpConnections() {
+    NodeMemory.Capacities capacities =
+        new NodeMemory.Capacities(8 * MIB, 8 * MIB, MARK_BYTES, MIB, 64 * MIB, 1, MIB, 7 * MIB);
+    PartitionFixture fixture =
+        new PartitionFixture(
+            () -> new EngineConfig(MIB, MIB, 1, new NodeMemory(capacities, () -> 0)));
+    fixture.changeCatalog(catalog -> catalog.addStreamsWithModules(5));
+
+    for (int index = 1; index <= 4; index++) {
+      fixture.call(createOpen(FakeCatalog.LAST_STREAM_ID + index, 0));
+    }
+
+    assertThat(fixture.getError(createOpen(FakeCatalog.LAST_STREAM_ID + 5, 0)))
+        .isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void aTenantGetsNoSecondStreamTableWhileLargerOnesAreRefused() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    fixture.changeCatalog(catalog -> catalog.addStreamsWithModules(1));
+    for (int index = 0; index < 10; index++) {
+      fixture.send(2, "k" + index, "size 60000");
+    }
+    externalBytes.set(memory.getInstanceBytes() - 64 * MIB);
+    fixture.runTurns(1);
+
+    assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
+    assertThat(fixture.send(FakeCatalog.LAST_STREAM_ID + 1, "k", "append a"))
+        .startsWith("QUOTA_EXCEEDED")
+        .contains("remove streams");
+  }
+
+  @Test
   void theTenantWithMostStreamTablesIsRefusedBeforeOneWithMoreData() {
     PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
     int streamCount = 40;

@@ -77,7 +77,7 @@ public final class StorageQuotas {
   /** The index of this much stored data takes as much memory as a stream's table. */
   private static final long STORED_BYTES_PER_STREAM_TABLE = 50L * STREAM_TABLE_BYTES;
 
-  /** A tenant may have this many stream tables in a partition, however few it leaves free. */
+  /** A tenant may have this many stream tables in a partition, until some tenants are refused. */
   private static final int MIN_STREAM_TABLE_COUNT = 4;
 
   private final int partitionId;
@@ -234,8 +234,8 @@ public final class StorageQuotas {
    */
   private @Nullable Failure checkStreamTable(Tenant tenant, int streamId) {
     int heldCount = streams.getTenantUsage(tenant.getId()).streamCount;
-    if (heldCount < Math.max(freeTableCount, MIN_STREAM_TABLE_COUNT)
-        || streams.find(streamId) != null) {
+    int minCount = memoryLimitBytes == Long.MAX_VALUE ? MIN_STREAM_TABLE_COUNT : 1;
+    if (heldCount < Math.max(freeTableCount, minCount) || streams.find(streamId) != null) {
       return null;
     }
     return Failure.of(

@@ -271,7 +271,8 @@ public record HeapPlan(
             getPermitCount(),
             getMessageOutputBytes() == MAX_MESSAGE_OUTPUT_BYTES
                 ? Long.MAX_VALUE
-                : getMessageOutputBytes());
+                : getMessageOutputBytes(),
+            pools.httpConnections().getCapacity() * HTTP_CONNECTION_BYTES);
     return new EngineConfig(
         getLoopInstanceBytes(),
         getLoopQueueBytes(),

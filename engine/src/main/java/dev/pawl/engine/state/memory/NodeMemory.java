@@ -20,6 +20,8 @@ public final class NodeMemory {
    * @param rebuildBytes for rebuilds, replays and queries
    * @param permitCount the permits of each {@link PermitQueue}
    * @param maxMessageOutputBytes a message whose modules have emitted this much starts no other
+   * @param connectionBytes the part of {@code maxPinnedBytes} that HTTP connections can take at any
+   *     time, and that new tables of streams therefore leave free
    */
   public record Capacities(
       long residentBytes,
@@ -28,8 +30,9 @@ public final class NodeMemory {
       long outboxBytes,
       long rebuildBytes,
       int permitCount,
-      long maxMessageOutputBytes) {
-    /** Permits the largest message. */
+      long maxMessageOutputBytes,
+      long connectionBytes) {
+    /** Permits the largest message, and has no HTTP connections. */
     public Capacities(
         long residentBytes,
         long maxPinnedBytes,
@@ -44,7 +47,8 @@ public final class NodeMemory {
           outboxBytes,
           rebuildBytes,
           permitCount,
-          Long.MAX_VALUE);
+          Long.MAX_VALUE,
+          0);
     }
   }
 
@@ -127,7 +131,7 @@ public final class NodeMemory {
   }
 
   public long getFreeTableBytesPerReplica() {
-    return Math.max(0, getFreePinnedBytes()) / replicaCount.get();
+    return Math.max(0, getFreePinnedBytes() - capacities.connectionBytes()) / replicaCount.get();
   }
 
   public long getOutboxBytes() {
