@@ -14,7 +14,6 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.server.rendering.Row;
@@ -40,7 +39,7 @@ import picocli.CommandLine.Parameters;
       InstanceCommand.Reset.class,
       InstanceCommand.Delete.class,
       InstanceCommand.Evict.class,
-      InstanceCommand.ReplayHistory.class
+      InstanceReplayCommand.class
     })
 @SuppressWarnings("NullAway.Init")
 final class InstanceCommand {
@@ -271,23 +270,6 @@ final class InstanceCommand {
         printer.printOutcome(
             "Evicted instance " + key + " of " + name + ".",
             new Row().add("key", key).add("change", "evict"));
-      }
-    }
-  }
-
-  @Command(
-      name = "replay",
-      description =
-          "Executes an instance's retained history again, and fails if the result differs.")
-  static final class ReplayHistory extends OneInstance {
-    @Override
-    public void run(PawlClient client, Printer printer) {
-      Replay replay =
-          client.getAdmin().replayInstance(name.tenant(), name.stream(), name.module(), key);
-      printer.printRecordWithRows(
-          Rows.describeReplay(key, replay), "steps", Rows.describeReplaySteps(replay));
-      if (!replay.isMatch()) {
-        throw new PawlException(ErrorCode.INTERNAL, "the replay differs from the recorded history");
       }
     }
   }

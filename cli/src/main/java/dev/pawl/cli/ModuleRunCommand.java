@@ -2,8 +2,10 @@ package dev.pawl.cli;
 
 import dev.pawl.cli.options.InputOptions;
 import dev.pawl.cli.options.ModuleFiles;
+import dev.pawl.cli.options.RecordedTimes;
 import dev.pawl.cli.terminal.Printer;
 import dev.pawl.input.InputRow;
+import dev.pawl.input.InstanceStateReader;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
@@ -14,6 +16,8 @@ import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.server.DurationConverter;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,7 +58,20 @@ final class ModuleRunCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description =
           "The simulated clock's first value, such as 2026-01-01T00:00:00Z (default: now).")
-  private Instant startTime = Instant.now();
+  private @Nullable Instant startTime;
+
+  @Option(
+      names = "--time-field",
+      paramLabel = "NAME",
+      description =
+          "Runs each message at the time in this column, field or path of fields, and fires the timers before it.")
+  private @Nullable String timeField;
+
+  @Option(
+      names = "--state",
+      paramLabel = "FILE",
+      description = "Starts from these instances, as 'pawl instance list --json' prints them.")
+  private @Nullable Path stateFile;
 
   @Option(
       names = "--interval",
@@ -91,17 +108,35 @@ final class ModuleRunCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--interval and --advance must not be negative");
     }
+    if (timeField != null
+        && (startTime != null
+            || spec.commandLine().getParseResult().hasMatchedOption("--interval"))) {
+      throw new ParameterException(
+          spec.commandLine(), "--time-field replaces --start-time and --interval");
+    }
     Printer printer = Printer.create(spec.commandLine().getOut(), printsJson);
     ModuleRunReport report = new ModuleRunReport(printer);
     WasmRuntime runtime = new WasmRuntime();
     ModuleRunner runner =
-        new ModuleRunner(
-            loadModule(runtime), runtime.createExecutor(), startTime.toEpochMilli(), seed, report);
+        new ModuleRunner(loadModule(runtime), runtime.createExecutor(), seed, report);
+    if (stateFile != null) {
+      try (InputStream input = Files.newInputStream(stateFile)) {
+        InstanceStateReader.readInstances(input, runner::putInstance);
+      }
+    }
+    if (timeField == null) {
+      runner.startClock((startTime == null ? Instant.now() : startTime).toEpochMilli());
+    }
     try (RowReader reader = inputOptions.open(inputFile, /* mayGrow= */ false)) {
       InputOptions.reportTitles(reader, spec.commandLine().getErr());
       for (InputRow row = reader.readRow(); row != null; row = reader.readRow()) {
-        runner.deliverMessage(row);
-        runner.advanceClock(interval.toMillis());
+        if (timeField == null) {
+          runner.deliverMessage(row);
+          runner.advanceClock(interval.toMillis());
+        } else {
+          runner.advanceClockTo(new RecordedTimes(timeField).readTimeMillis(row));
+          runner.deliverMessage(row);
+        }
         printer.flush();
       }
     }

@@ -8,8 +8,10 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.input.InputRow;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.GuestExecutor;
 import dev.pawl.sandbox.api.GuestModule;
@@ -35,18 +37,36 @@ final class ModuleRunner {
   private final TreeSet<Wakeup> wakeups =
       new TreeSet<>(Comparator.comparingLong(Wakeup::timeMillis).thenComparing(Wakeup::key));
   private long nowMillis;
+  private boolean hasStarted;
 
-  ModuleRunner(
-      GuestModule module,
-      GuestExecutor executor,
-      long startMillis,
-      long seed,
-      ModuleRunReport report) {
+  ModuleRunner(GuestModule module, GuestExecutor executor, long seed, ModuleRunReport report) {
     this.module = module;
     this.report = report;
     context = new CallbackContext(executor);
     seeds = new SplittableRandom(seed);
+  }
+
+  /** Adds an instance, before the clock starts. */
+  void putInstance(InstanceState instance, List<Timer> timers) {
+    WireWriter encoded = new WireWriter();
+    timers.forEach(timer -> encoded.writeInt(timer.id()).writeLong(timer.deadlineMillis()));
+    instancesByKey.put(
+        instance.key(), new DetachedInstance(instance.state(), encoded.toByteArray()));
+  }
+
+  void startClock(long startMillis) {
+    hasStarted = true;
     nowMillis = startMillis;
+    instancesByKey.forEach((key, instance) -> scheduleWakeup(key, instance.getTimers()));
+  }
+
+  /** Starts or advances the clock. As on a cluster, it never goes back for a late message. */
+  void advanceClockTo(long timeMillis) {
+    if (hasStarted) {
+      advanceClock(Math.max(0, timeMillis - nowMillis));
+    } else {
+      startClock(timeMillis);
+    }
   }
 
   void deliverMessage(InputRow row) {

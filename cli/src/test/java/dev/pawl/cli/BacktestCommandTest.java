@@ -72,6 +72,30 @@ class BacktestCommandTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void replayFindsTheStepOfAConsumedOutputWhoseInstanceIsDeleted() throws IOException {
+    sendPayloads("truck", "a", "b", "c");
+    assertThat(run("instance", "replay", module, "truck", "--verbose").out())
+        .contains("LOGS", "payload=b");
+    String id =
+        run("outputs", stream, "--subscription", "default", "--commit-on-read", "--json")
+            .parseRows()
+            .get(1)
+            .get("id")
+            .asText();
+    run("instance", "delete", module, "truck").assertSuccess();
+
+    JsonNode replay = run("instance", "replay", module, "--output-id", id, "--json").parseRecord();
+
+    assertThat(replay.get("key").asText()).isEqualTo("truck");
+    assertThat(decodeField(replay, "previous_state_base64")).isEqualTo("a");
+    assertThat(decodeField(replay.get("steps").get(0), "state_base64")).isEqualTo("ab");
+    assertThat(replay.get("steps").get(0).get("logs").toString()).isEqualTo("[\"b\"]");
+    run("instance", "replay", module, "bus", "--output-id", id).assertFailure("NOT_FOUND", "truck");
+    run("instance", "replay", module, "--output-id", "999-1").assertFailure("NOT_FOUND");
+    run("instance", "replay", module, "--output-id", "x").assertFailure("INVALID_ARGUMENT");
+  }
+
+  @Test
   void rebuildSinceRepairsABadDeploy() throws IOException {
     String counter = stream + "/counter";
     run("module", "deploy", counter, writeCounter(1)).assertSuccess();

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ModuleRunTest {
   /** Logs "hi", stores and emits the payload, and sets timer 7. It traps on an empty payload. */
@@ -190,6 +192,56 @@ class ModuleRunTest {
     runModule("(module)", "").assertFailure("INVALID_MODULE", "on_message");
     runModule(ECHO_MODULE, createInput("a", "x") + "{oops\n").assertFailure("line 2");
     assertThat(runModule(ECHO_MODULE, "", "--interval=-1s").exitStatus()).isEqualTo(2);
+  }
+
+  /** The last report is late, and so runs at the time of the one before it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1767225610",
+        "1767225610000",
+        "1767225610.0",
+        "2026-01-01T01:00:10+01:00",
+        "2026-01-01 00:00:10"
+      })
+  void runsAtRecordedTimesFromAStartingState(String time) throws IOException {
+    String state =
+        """
+        {"key": "a", "state_base64": "eyJuIjo3fQ==", "timers": [{"id": 1, "deadline_millis": 1767225605000}]}
+        """;
+
+    CommandResult result =
+        runRecorded("id,at\na,1767225600\na," + time + "\na,1767225601\n", state);
+
+    assertThat(result.assertSuccess().out())
+        .containsSubsequence(
+            "8@1767225600000", "timer@1767225605000", "9@1767225610000", "10@1767225610000");
+  }
+
+  @Test
+  void refusesAnInvalidTimeOrTimer() throws IOException {
+    runRecorded("id,at\na,1\na,noon\n", "").assertFailure("line 3", "ISO 8601");
+    runRecorded("id,at\na,1767225600000000\n", "").assertFailure("line 2", "ISO 8601");
+    runRecorded("id,time\na,1\n", "").assertFailure("line 2", "missing time field");
+    runRecorded(
+            "id,at\na,1\n", "{\"key\": \"a\", \"state_base64\": \"\", \"timers\": [{\"id\": 1}]}")
+        .assertFailure("line 1", "deadline_millis");
+  }
+
+  private CommandResult runRecorded(String csv, String states) throws IOException {
+    String script =
+        """
+        export function onMessage(message, context) { context.emit(++context.state.n + "@" + Date.now()); }
+        export function onTimer(id, context) { context.emit("timer@" + Date.now()); }
+        """;
+    return CommandResult.execute(
+        "module",
+        "run",
+        Files.writeString(directory.resolve("rule.js"), script).toString(),
+        "--input=" + Files.writeString(directory.resolve("input.csv"), csv),
+        "--state=" + Files.writeString(directory.resolve("states.jsonl"), states),
+        "--key-field=id",
+        "--time-field=at");
   }
 
   private static String createInput(String... keysAndPayloads) {

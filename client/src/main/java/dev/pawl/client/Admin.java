@@ -701,7 +701,24 @@ public final class Admin {
 
   /** Executes an instance's retained history again, and compares it with what was recorded. */
   public Replay replayInstance(String tenant, String stream, String module, String key) {
-    return history.replayInstance(tenant, stream, module, key);
+    return replayInstance(tenant, stream, module, key, /* isVerbose= */ false);
+  }
+
+  /** Like the other {@code replayInstance}. If it {@code isVerbose}, each step has its details. */
+  public Replay replayInstance(
+      String tenant, String stream, String module, String key, boolean isVerbose) {
+    return history.replayInstance(tenant, stream, module, key, isVerbose);
+  }
+
+  /**
+   * Verbosely replays the one callback that made an output or a dead letter, which may have been
+   * consumed. Its instance need not exist any longer.
+   *
+   * @param key null, or the key that the output must have
+   */
+  public Replay replayOutput(
+      String tenant, String stream, String module, @Nullable String key, String outputId) {
+    return history.replayOutput(tenant, stream, module, key, outputId);
   }
 
   /**

@@ -193,6 +193,23 @@ class RebuildSinceTest {
   }
 
   @Test
+  void instanceThatAnEarlierLeaderHasRebuiltStillCountsAsChanged() {
+    deployVersion("append bug");
+    fixture.send(1, "damaged", "$version");
+    fixture.send(1, "intact", "append a");
+    deployVersion("append +");
+    RebuildInstances first = new RebuildInstances(1, "m", null, false);
+    RebuildInstances request = first.withPageToken(fixture.call(first).nextPageToken());
+    fixture.call(request);
+    fixture.restart();
+
+    assertThat(fixture.call(request).results())
+        .map(result -> ((Rebuilt) result).isChanged())
+        .containsExactly(true, false);
+    assertThat(((Rebuilt) module.rebuildInstance("damaged")).isChanged()).isFalse();
+  }
+
+  @Test
   void convertsTheStateFromBeforeABadUpgrade() {
     fixture.send(1, "k", "append old");
     expireHistory();

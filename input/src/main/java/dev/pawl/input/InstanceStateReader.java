@@ -9,13 +9,17 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
+import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.Etag;
 import dev.pawl.protocol.values.Limits;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,18 +50,68 @@ public final class InstanceStateReader {
       throws IOException {
     try (JsonParser parser = FACTORY.createParser(input)) {
       long count = 0;
-      for (Line line; (line = readNext(parser, overwrites)) != null; count++) {
+      for (Line line; (line = readNext(parser, overwrites, null)) != null; count++) {
         action.accept(line.state(), line.number());
       }
       return count;
     }
   }
 
-  private static @Nullable Line readNext(JsonParser parser, boolean overwrites) throws IOException {
+  /** Passes each state to {@code action} with its {@code timers}, which an import ignores. */
+  public static void readInstances(InputStream input, BiConsumer<InstanceState, List<Timer>> action)
+      throws IOException {
+    try (JsonParser parser = FACTORY.createParser(input)) {
+      List<Timer> timers = new ArrayList<>();
+      for (Line line;
+          (line = readNext(parser, /* overwrites= */ true, timers)) != null;
+          timers.clear()) {
+        action.accept(line.state(), List.copyOf(timers));
+      }
+    }
+  }
+
+  private static void readTimers(JsonParser parser, List<Timer> timers) throws IOException {
+    boolean isValid = parser.isExpectedStartArrayToken();
+    while (isValid && parser.nextToken() == JsonToken.START_OBJECT) {
+      Timer timer = readTimer(parser);
+      isValid =
+          timer != null
+              && timers.size() < Limits.MAX_TIMERS_PER_INSTANCE
+              && timers.stream().noneMatch(other -> other.id() == timer.id())
+              && timers.add(timer);
+    }
+    if (!isValid || parser.currentToken() != JsonToken.END_ARRAY) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "timers must be an array of at most %d objects, each with its own integer id and a deadline_millis"
+              .formatted(Limits.MAX_TIMERS_PER_INSTANCE));
+    }
+  }
+
+  private static @Nullable Timer readTimer(JsonParser parser) throws IOException {
+    Integer id = null;
+    Long deadlineMillis = null;
+    while (parser.nextToken() == JsonToken.FIELD_NAME
+        && parser.nextToken() == JsonToken.VALUE_NUMBER_INT) {
+      if (parser.currentName().equals("id")) {
+        id = parser.getIntValue();
+      } else if (parser.currentName().equals("deadline_millis")) {
+        deadlineMillis = parser.getLongValue();
+      }
+    }
+    return id == null || deadlineMillis == null || parser.currentToken() != JsonToken.END_OBJECT
+        ? null
+        : new Timer(id, deadlineMillis);
+  }
+
+  /** Adds the line's timers to {@code timers}, unless that is null. */
+  private static @Nullable Line readNext(
+      JsonParser parser, boolean overwrites, @Nullable List<Timer> timers) throws IOException {
     try {
       return parser.nextToken() == null
           ? null
-          : new Line(parser.currentTokenLocation().getLineNr(), readObject(parser, overwrites));
+          : new Line(
+              parser.currentTokenLocation().getLineNr(), readObject(parser, overwrites, timers));
     } catch (JsonProcessingException e) {
       throw createError(parser, ErrorCode.INVALID_ARGUMENT, JsonRowReader.describeSyntaxError(e));
     } catch (IllegalArgumentException e) {
@@ -68,8 +122,8 @@ public final class InstanceStateReader {
     }
   }
 
-  private static InstanceState readObject(JsonParser parser, boolean overwrites)
-      throws IOException {
+  private static InstanceState readObject(
+      JsonParser parser, boolean overwrites, @Nullable List<Timer> timers) throws IOException {
     String key = null;
     byte[] state = null;
     String etag = null;
@@ -93,6 +147,8 @@ public final class InstanceStateReader {
         }
         etag = parser.getText();
         Etag.checkCondition(etag);
+      } else if (timers != null && name.equals("timers")) {
+        readTimers(parser, timers);
       } else if (value != JsonToken.VALUE_STRING) {
         parser.skipChildren();
       } else if (name.equals("key")) {

@@ -444,12 +444,24 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param inputCount the messages and timers that ran again
    * @param skippedCount those that had become dead letters, and timers that were not due with this
    *     version
+   * @param wasChangedEarlier whether an earlier leader changed it in this rebuild, and could not
+   *     answer. {@code before} is then the instance before the repetition.
    */
-  record Rebuilt(Instance before, Instance after, long inputCount, long skippedCount)
+  record Rebuilt(
+      Instance before,
+      Instance after,
+      long inputCount,
+      long skippedCount,
+      boolean wasChangedEarlier)
       implements RebuildResult {
-    /** Returns whether the state or the timers differ. */
+    public Rebuilt(Instance before, Instance after, long inputCount, long skippedCount) {
+      this(before, after, inputCount, skippedCount, false);
+    }
+
+    /** Returns whether the rebuild has changed the state or the timers. */
     public boolean isChanged() {
-      return !Arrays.equals(before.state(), after.state())
+      return wasChangedEarlier
+          || !Arrays.equals(before.state(), after.state())
           || !Set.copyOf(before.timers()).equals(Set.copyOf(after.timers()));
     }
   }
@@ -644,10 +656,23 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param replayId random. Each request with that id advances the replay for a short time, until
    *     its result is no longer {@link Replay#isUnfinished}. With 0, one request runs all of it.
+   * @param isVerbose whether each step has its {@link StepDetails}
+   * @param outputSequence unless 0, {@code key} is ignored, and the only step is the callback that
+   *     made the partition's output or dead letter with this sequence
    */
   @Operation(roles = READ, effect = NONE)
-  record ReplayInstance(int streamId, String module, String key, long replayId)
+  record ReplayInstance(
+      int streamId,
+      String module,
+      String key,
+      long replayId,
+      boolean isVerbose,
+      long outputSequence)
       implements PartitionRequest<Replay> {
+    public ReplayInstance(int streamId, String module, String key, long replayId) {
+      this(streamId, module, key, replayId, false, 0);
+    }
+
     public ReplayInstance(int streamId, String module, String key) {
       this(streamId, module, key, 0);
     }
@@ -662,6 +687,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param skippedCount the retained callbacks before the first step. They were not replayed,
    *     because no reachable replica has the inputs of the last of them
    * @param isUnfinished whether the request must be repeated. No other field has a meaning then.
+   * @param origin null unless the request names an output. {@code storedState} is then the recorded
+   *     result of its callback.
    */
   record Replay(
       boolean isFromCreation,
@@ -671,7 +698,32 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       byte[] storedState,
       boolean isMatch,
       long skippedCount,
-      boolean isUnfinished) {}
+      boolean isUnfinished,
+      @Nullable StepOrigin origin) {
+    public Replay(
+        boolean isFromCreation,
+        long stepCount,
+        List<ReplayStep> steps,
+        byte[] replayedState,
+        byte[] storedState,
+        boolean isMatch,
+        long skippedCount,
+        boolean isUnfinished) {
+      this(
+          isFromCreation,
+          stepCount,
+          steps,
+          replayedState,
+          storedState,
+          isMatch,
+          skippedCount,
+          isUnfinished,
+          null);
+    }
+  }
+
+  /** The instance on which the callback of an output ran. */
+  record StepOrigin(String key, byte[] previousState) {}
 
   /** {@code callback} is {@code message}, {@code timer} or {@code upgrade}. */
   record ReplayStep(
@@ -683,7 +735,38 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       int stateSize,
       int outputCount,
       @Nullable String trap,
-      boolean isMatch) {}
+      boolean isMatch,
+      @Nullable StepDetails details) {
+    public ReplayStep(
+        String callback,
+        int argument,
+        long timeMillis,
+        int moduleVersion,
+        byte[] input,
+        int stateSize,
+        int outputCount,
+        @Nullable String trap,
+        boolean isMatch) {
+      this(
+          callback,
+          argument,
+          timeMillis,
+          moduleVersion,
+          input,
+          stateSize,
+          outputCount,
+          trap,
+          isMatch,
+          null);
+    }
+  }
+
+  /** What a replayed callback has left, emitted or forwarded, and last logged. */
+  record StepDetails(
+      byte[] state, List<Timer> timers, List<StepOutput> outputs, List<String> logLines) {}
+
+  /** {@code destination} is null unless it is a forwarded message. */
+  record StepOutput(byte[] payload, @Nullable Destination destination) {}
 
   /**
    * Reads outputs in order.

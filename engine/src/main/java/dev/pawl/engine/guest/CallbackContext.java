@@ -39,7 +39,6 @@ public final class CallbackContext implements RestartableHost {
   /** The staged state, the call stack, and the buffers that checkpoints retain. */
   private static final int FIXED_BYTES = 256 << 10;
 
-  private static final int MAX_LOG_LINE_BYTES = 512;
   private static final int MAX_STREAM_NAME_BYTES = 256;
 
   // What the host's own work costs, in fuel, besides one per byte.
@@ -56,6 +55,7 @@ public final class CallbackContext implements RestartableHost {
   private final WireWriter typedEffects = new WireWriter();
   private final GuestRandom random = new GuestRandom();
   private final Slice logLine = new Slice();
+  private final RecentLogLines recentLogLines = new RecentLogLines();
   private Invocation invocation = new Invocation();
   private LogSink logSink = LogSink.DISCARD;
   private int typedEffectCount;
@@ -165,6 +165,9 @@ public final class CallbackContext implements RestartableHost {
       discardEffects();
       EffectCursor.writeTrap(
           typedEffects, invocation.getInput(), String.valueOf(trap.getMessage()));
+      if (invocation.getRouter().recordsLogLines()) {
+        listLogLines().forEach(line -> line.writeTo(typedEffects));
+      }
       typedEffectCount = 1;
     }
     WireWriter effects = checkpoint.getEffects();
@@ -179,6 +182,11 @@ public final class CallbackContext implements RestartableHost {
     }
     effectBytes = effects.getSize();
     return trap;
+  }
+
+  /** Returns views of the last lines that the last callback has logged. */
+  List<Slice> listLogLines() {
+    return recentLogLines.listLines(logLineCount);
   }
 
   /** Returns the trap of the callback that has ended, if any. */
@@ -442,9 +450,11 @@ public final class CallbackContext implements RestartableHost {
 
   @Override
   public void log(byte[] memory, int source, int length) {
+    logLine.wrap(memory, source, Math.min(length, RecentLogLines.MAX_LINE_BYTES));
+    recentLogLines.setLine(logLineCount, logLine);
     if (++logLineCount > acceptedLineCount) {
       acceptedLineCount++;
-      logSink.accept(logLine.wrap(memory, source, Math.min(length, MAX_LOG_LINE_BYTES)));
+      logSink.accept(logLine);
     }
   }
 }

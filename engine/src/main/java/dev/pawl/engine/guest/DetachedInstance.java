@@ -24,6 +24,7 @@ public final class DetachedInstance {
    * What a callback did.
    *
    * @param effects in the form of a checkpoint
+   * @param logLines its last ones
    */
   public record Result(
       List<byte[]> outputs,
@@ -31,7 +32,8 @@ public final class DetachedInstance {
       @Nullable String trap,
       long fuelUsed,
       long fuelLimit,
-      byte[] effects) {}
+      byte[] effects,
+      List<String> logLines) {}
 
   /** A message that a callback forwarded. */
   public record Send(Route route, String key, byte[] payload) {}
@@ -92,7 +94,15 @@ public final class DetachedInstance {
         trap == null ? null : trap.getMessage(),
         context.getFuelUsed(),
         context.getFuelLimit(),
-        effects.toByteArray());
+        effects.toByteArray(),
+        context.listLogLines().stream().map(Slice::decodeText).toList());
+  }
+
+  /** Applies the deltas of a checkpoint with these {@code effects}. */
+  public void redo(byte[] effects) {
+    WireReader reader = new WireReader(effects);
+    state = Delta.redo(reader, state);
+    timers = Delta.redo(reader, timers);
   }
 
   /** Goes back to before the checkpoint with these {@code effects}, or only its timers do. */

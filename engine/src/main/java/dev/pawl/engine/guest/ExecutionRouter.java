@@ -7,6 +7,7 @@ import dev.pawl.engine.log.Router;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.routing.StreamRouting;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.sandbox.api.Trap;
 
@@ -47,6 +48,11 @@ public final class ExecutionRouter implements Router {
   public int getTenantId() {
     ActiveStream stream = directory.find(streamId);
     return stream == null ? 0 : stream.tenant().getId();
+  }
+
+  @Override
+  public boolean recordsLogLines() {
+    return directory.getDefinitions().isEnabled(ClusterFeature.TRAP_LOG_LINES);
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class RecordedRouter implements Router {
 
   private final Deque<Route> routes = new ArrayDeque<>();
   private String trapReason = "";
+  private boolean hasLogLines;
 
   /** {@code effects} is empty for a callback whose delta was merged, which sent nothing. */
   public RecordedRouter(byte[] effects) {
@@ -32,8 +33,14 @@ public final class RecordedRouter implements Router {
         routes.add(effect.getRoute());
       } else if (effect.getType() == EffectCursor.Type.TRAP) {
         trapReason = effect.getReason();
+        hasLogLines = !effect.getLogLines().isEmpty();
       }
     }
+  }
+
+  @Override
+  public boolean recordsLogLines() {
+    return hasLogLines;
   }
 
   @Override

@@ -99,7 +99,7 @@ final class BacktestBatch {
 
   private void startHistory(RewindLoader finished, ActiveModule module) {
     for (Rewind rewind : finished.getRewinds()) {
-      BacktestReport report = new BacktestReport(rewind.getKey(), this::getStreamName);
+      BacktestReport report = new BacktestReport(rewind.getKey(), directory);
       report.omitFindings(rewind.getKey().equals(token.partialKey()) ? token.partialCount() : 0);
       copiesByKey.put(rewind.getKey(), new BacktestedInstance(rewind.getKey(), report));
     }
@@ -186,11 +186,6 @@ final class BacktestBatch {
       }
       return new Route(destination.id(), 0, 0);
     };
-  }
-
-  private String getStreamName(int streamId) {
-    StreamDefinition stream = directory.findDefinition(streamId);
-    return stream == null ? "" : stream.name();
   }
 
   private void truncateToLimit() {

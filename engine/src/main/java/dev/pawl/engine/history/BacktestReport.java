@@ -1,12 +1,12 @@
 package dev.pawl.engine.history;
 
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.BacktestCounts;
 import dev.pawl.protocol.PartitionRequest.BacktestFinding;
-import dev.pawl.protocol.PartitionRequest.Destination;
 import dev.pawl.protocol.PartitionRequest.NewTrap;
 import dev.pawl.protocol.PartitionRequest.OutputDifference;
 import dev.pawl.protocol.PartitionRequest.SkippedInstance;
@@ -15,13 +15,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one instance's callbacks in a backtest with the recorded ones. */
 final class BacktestReport {
   private final String key;
-  private final IntFunction<String> streamNames;
+  private final StreamDirectory directory;
   private final Deque<BacktestFinding> findings = new ArrayDeque<>(0);
   private long findingCount;
   private long omittedCount;
@@ -36,10 +35,9 @@ final class BacktestReport {
   private long maxFuel;
   private boolean isSkipped;
 
-  /** {@code streamNames} takes the id of a stream. */
-  BacktestReport(String key, IntFunction<String> streamNames) {
+  BacktestReport(String key, StreamDirectory directory) {
     this.key = key;
-    this.streamNames = streamNames;
+    this.directory = directory;
   }
 
   /** Omits the first {@code count} findings, which the client has from an earlier attempt. */
@@ -98,10 +96,7 @@ final class BacktestReport {
             ReplayRequests.describeCallback(invocation.getCallback()),
             isAdded,
             output.payload().array(),
-            output.destinationKey() == null
-                ? null
-                : new Destination(
-                    streamNames.apply(output.destinationStreamId()), output.destinationKey())));
+            output.findDestination(directory)));
   }
 
   /** Ends the report. */

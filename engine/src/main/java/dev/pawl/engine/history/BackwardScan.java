@@ -65,7 +65,7 @@ abstract class BackwardScan implements GroupLog.HistoryVisitor {
   }
 
   @Override
-  public final int getOwnerId() {
+  public int getOwnerId() {
     return scope.tenantId();
   }
 

@@ -1,7 +1,10 @@
 package dev.pawl.engine.history;
 
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
+import dev.pawl.protocol.PartitionRequest.Destination;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,6 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 record CallbackOutput(
     ByteBuffer payload, int destinationStreamId, @Nullable String destinationKey) {
+  @Nullable Destination findDestination(StreamDirectory directory) {
+    if (destinationKey == null) {
+      return null;
+    }
+    StreamDefinition stream = directory.findDefinition(destinationStreamId);
+    return new Destination(stream == null ? "" : stream.name(), destinationKey);
+  }
+
   /** {@code effects} are those of a checkpoint, or empty. */
   static List<CallbackOutput> listOutputs(byte[] effects) {
     List<CallbackOutput> outputs = new ArrayList<>();

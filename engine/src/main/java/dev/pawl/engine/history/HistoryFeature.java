@@ -17,23 +17,6 @@ public final class HistoryFeature implements Feature {
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();
     InstanceRequests instances = term.services().get(InstanceRequests.class);
-    ReplayRequests replays =
-        new ReplayRequests(
-            term.requestQueue(),
-            loop.scheduler(),
-            instances,
-            (request, tenantId) ->
-                new ReplayRun(
-                    term.partitionId(),
-                    term.replica(),
-                    term.state(),
-                    term.log(),
-                    term.waiting(),
-                    loop.scheduler(),
-                    loop.memory(),
-                    loop.executions(),
-                    request,
-                    tenantId));
     HistoryServices services =
         new HistoryServices(
             term.partitionId(),
@@ -43,12 +26,23 @@ public final class HistoryFeature implements Feature {
             term.waiting(),
             loop.scheduler(),
             loop.executions());
+    ReplayRequests replays =
+        new ReplayRequests(
+            term.requestQueue(),
+            loop.scheduler(),
+            instances,
+            (request, tenantId) -> {
+              ReplaySteps steps = new ReplaySteps(loop.directory(), request.isVerbose());
+              return request.outputSequence() == 0
+                  ? new ReplayRun(services, loop.memory(), steps, request, tenantId)
+                  : new OutputReplay(services, loop.memory(), steps, request, tenantId);
+            });
     BacktestRequests backtests =
         new BacktestRequests(
             services, term.requestQueue(), loop.directory(), loop.random(), loop.memory());
     RebuildRequests rebuilds =
         new RebuildRequests(
-            term.state(),
+            services,
             term.requestQueue(),
             loop.directory(),
             loop.scheduler(),

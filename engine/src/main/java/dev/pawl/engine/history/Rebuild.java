@@ -212,12 +212,16 @@ final class Rebuild {
             : new Instance(copy.getKey(), 0, 0, Bytes.EMPTY, List.of(), Etag.ABSENT);
     if (request.isDryRun()) {
       // With this etag, the result can be imported in place of the state that it was compared with.
-      return copy.describeResult(before, before.generation(), before.etag());
+      return copy.describeResult(
+          before, before.generation(), before.etag(), /* wasChangedEarlier= */ false);
     }
     log.appendRebuild(stream, module.getId(), key, instance, copy.getVersion(), copy.getInstance());
     byte[] rebuilt = requireNonNull(state.getInstances().find(module.getId(), key));
     return copy.describeResult(
-        before, state.getPosition(), instanceRequests.describe(key, rebuilt).etag());
+        before,
+        state.getPosition(),
+        instanceRequests.describe(key, rebuilt).etag(),
+        token.startIndex() != 0 && copy.wasChangedAfter(token.startIndex()));
   }
 
   private @Nullable Failure findRefusal(

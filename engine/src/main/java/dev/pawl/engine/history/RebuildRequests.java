@@ -9,7 +9,6 @@ import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
-import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
@@ -64,7 +63,7 @@ final class RebuildRequests {
     }
   }
 
-  private final PartitionState state;
+  private final HistoryServices services;
   private final RequestQueue requestQueue;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
@@ -75,7 +74,7 @@ final class RebuildRequests {
   private final Map<RebuildId, OpenRebuild> rebuildsById = new LinkedHashMap<>();
 
   RebuildRequests(
-      PartitionState state,
+      HistoryServices services,
       RequestQueue requestQueue,
       StreamDirectory directory,
       Scheduler scheduler,
@@ -83,7 +82,7 @@ final class RebuildRequests {
       NodeMemory memory,
       InstanceRequests instanceRequests,
       RebuildFactory rebuildFactory) {
-    this.state = state;
+    this.services = services;
     this.requestQueue = requestQueue;
     this.directory = directory;
     this.scheduler = scheduler;
@@ -119,8 +118,9 @@ final class RebuildRequests {
             random.nextLong(),
             module.getId(),
             module.getCurrentVersion(),
-            state.getPosition(),
-            null);
+            services.state().getPosition(),
+            null,
+            services.proposeAndGetLastIndex());
     call.replyAfterConfirmation(
         new RebuildPage(List.of(), token.encode(), request.config(), request.sinceMillis()));
     return Task.Progress.DONE;

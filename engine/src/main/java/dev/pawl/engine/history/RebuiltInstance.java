@@ -7,11 +7,13 @@ import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.HistoryEvent;
+import dev.pawl.engine.log.HistoryEvent.Image;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Instance;
@@ -22,6 +24,7 @@ import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,10 @@ final class RebuiltInstance {
 
   private int unrecordedFiringCount;
   private long inputCount;
+
+  /** The entry of the last rebuild that has changed the instance, or 0. */
+  private long lastChangeIndex;
+
   private long skippedCount;
 
   RebuiltInstance(String key, ActiveModule module, RebuildConfig config) {
@@ -117,6 +124,9 @@ final class RebuiltInstance {
               ErrorCode.GENERATION_MISMATCH,
               "the instance was reset, deleted or replaced during the rebuild");
       case Start earlierRebuild -> {
+        if (isChange(earlierRebuild)) {
+          lastChangeIndex = earlierRebuild.location().entryIndex();
+        }
         pendingEvent = earlierRebuild;
         horizonMillis = earlierRebuild.timeMillis();
       }
@@ -126,6 +136,21 @@ final class RebuiltInstance {
       }
       case MissingInput _ -> throw new IllegalArgumentException("cannot run " + event);
     }
+  }
+
+  private static boolean isChange(Start rebuild) {
+    Image replaced = rebuild.replaced();
+    return replaced != null
+        && (!Arrays.equals(replaced.state(), rebuild.state())
+            || !toTimerSet(replaced.timers()).equals(toTimerSet(rebuild.timers())));
+  }
+
+  private static Set<Timer> toTimerSet(byte[] timers) {
+    return Set.copyOf(Timers.toList(Slice.of(timers)));
+  }
+
+  boolean wasChangedAfter(long index) {
+    return lastChangeIndex > index;
   }
 
   /** Lets time pass after the last event, and returns whether that has made a callback due. */
@@ -319,11 +344,12 @@ final class RebuiltInstance {
   }
 
   /** Describes the result, which has replaced {@code before} as {@code generation}, or would. */
-  Rebuilt describeResult(Instance before, long generation, @Nullable String etag) {
+  Rebuilt describeResult(
+      Instance before, long generation, @Nullable String etag, boolean wasChangedEarlier) {
     Instance after =
         new Instance(
             key, generation, version, getInstance().getState(), getInstance().getTimers(), etag);
-    return new Rebuilt(before, after, inputCount, skippedCount);
+    return new Rebuilt(before, after, inputCount, skippedCount, wasChangedEarlier);
   }
 
   int getSizeBytes() {

@@ -21,7 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
 /**
- * Keeps a leader's {@link ReplayRun}s between their requests. A replay advances only while a
+ * Keeps a leader's {@link ReplayTask}s between their requests. A replay advances only while a
  * request waits for it, and is dropped once its client stops asking. A request for an unknown one
  * starts it.
  */
@@ -29,12 +29,29 @@ public final class ReplayRequests {
   private static final Replay UNFINISHED =
       new Replay(false, 0, List.of(), Bytes.EMPTY, Bytes.EMPTY, false, 0, /* isUnfinished= */ true);
 
+  /** One replay, across its requests. */
+  interface ReplayTask {
+    /** Returns whether the replay has the memory that {@link #runStep} needs. */
+    boolean tryAcquireMemory();
+
+    /** Takes a step. The last one answers {@code call}, and returns {@code DONE}. */
+    Task.Progress runStep(Call call, ActiveStream stream);
+
+    /** Returns whether a new replay would have to repeat some work of this one. */
+    boolean hasStarted();
+
+    /** Gives up the memory for a time, if the replay has had it for long and others need it. */
+    default void pauseForOtherTenants() {}
+
+    void releaseMemory();
+  }
+
   private static final class OpenReplay {
-    final ReplayRun run;
+    final ReplayTask run;
     Call lastCall;
     long lastStepNanos;
 
-    OpenReplay(ReplayRun run, Call call) {
+    OpenReplay(ReplayTask run, Call call) {
       this.run = run;
       lastCall = call;
     }
@@ -43,15 +60,15 @@ public final class ReplayRequests {
   private final RequestQueue requestQueue;
   private final Scheduler scheduler;
   private final InstanceRequests instanceRequests;
-  private final BiFunction<ReplayInstance, Integer, ReplayRun> runFactory;
+  private final BiFunction<ReplayInstance, Integer, ReplayTask> runFactory;
   private final Map<ReplayInstance, OpenReplay> replaysByRequest = new LinkedHashMap<>();
 
   /** {@code runFactory} takes a request and its tenant id. */
-  public ReplayRequests(
+  ReplayRequests(
       RequestQueue requestQueue,
       Scheduler scheduler,
       InstanceRequests instanceRequests,
-      BiFunction<ReplayInstance, Integer, ReplayRun> runFactory) {
+      BiFunction<ReplayInstance, Integer, ReplayTask> runFactory) {
     this.runFactory = runFactory;
     this.requestQueue = requestQueue;
     this.scheduler = scheduler;
@@ -59,7 +76,9 @@ public final class ReplayRequests {
   }
 
   public void replayInstance(Call call, ActiveStream target, ReplayInstance request) {
-    instanceRequests.encodeKey(target, request.key());
+    if (request.outputSequence() == 0) {
+      instanceRequests.encodeKey(target, request.key());
+    }
     PageRequest page = new PageRequest(call, request);
     requestQueue.submit(WaitingWork.Kind.REPLAYS, call, target, page::runStep);
   }
@@ -79,7 +98,10 @@ public final class ReplayRequests {
 
   /** Makes the replays of a key start again, so that none shows its history after an erasure. */
   public void eraseKey(int streamId, String key) {
-    dropReplays((request, _) -> request.streamId() == streamId && request.key().equals(key));
+    dropReplays(
+        (request, _) ->
+            request.streamId() == streamId
+                && (request.outputSequence() != 0 || request.key().equals(key)));
   }
 
   public void close() {
@@ -156,7 +178,7 @@ public final class ReplayRequests {
      * The replay that holds the memory may be behind this one in the queue. The wait counts from
      * the request's arrival, so that the waits of many requests do not add up.
      */
-    private Task.Progress awaitMemory(ReplayRun run, long nowNanos) {
+    private Task.Progress awaitMemory(ReplayTask run, long nowNanos) {
       if (!isPaged(request)) {
         throw new PawlException(
             ErrorCode.UNAVAILABLE,
@@ -167,7 +189,7 @@ public final class ReplayRequests {
           : replyUnfinished(run);
     }
 
-    private Task.Progress replyUnfinished(ReplayRun run) {
+    private Task.Progress replyUnfinished(ReplayTask run) {
       if (!run.hasStarted()) {
         dropReplay(request);
       }

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its tenant's fuel can make it last for hours. So after a time slice it pauses for other
  * tenants that need the memory: it keeps only its position, and later reads the history again.
  */
-final class ReplayRun {
+final class ReplayRun implements ReplayRequests.ReplayTask {
   static final int MAX_HISTORY_BYTES = 32 << 20;
 
   private static final int SHORT_HISTORY_BYTES = 1 << 20;
@@ -67,7 +67,6 @@ final class ReplayRun {
 
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final int MAX_PAUSED_REPLY_BYTES = 32 << 10;
-  private static final int STEP_OVERHEAD_BYTES = 64;
 
   private final int partitionId;
   private final Replica replica;
@@ -76,6 +75,7 @@ final class ReplayRun {
   private final WaitingWork waiting;
   private final Scheduler scheduler;
   private final NodeMemory memory;
+  private final ReplaySteps stepDescriber;
   private final ExecutionPool executions;
   private final ReplayInstance request;
   private final int tenantId;
@@ -86,30 +86,26 @@ final class ReplayRun {
   private @Nullable Attempt attempt;
 
   ReplayRun(
-      int partitionId,
-      Replica replica,
-      PartitionState state,
-      LeaderLog log,
-      WaitingWork waiting,
-      Scheduler scheduler,
+      HistoryServices services,
       NodeMemory memory,
-      ExecutionPool executions,
+      ReplaySteps stepDescriber,
       ReplayInstance request,
       int tenantId) {
-    this.partitionId = partitionId;
-    this.replica = replica;
-    this.state = state;
-    this.log = log;
-    this.waiting = waiting;
-    this.scheduler = scheduler;
+    partitionId = services.partitionId();
+    replica = services.replica();
+    state = services.state();
+    log = services.log();
+    waiting = services.waiting();
+    scheduler = services.scheduler();
     this.memory = memory;
-    this.executions = executions;
+    this.stepDescriber = stepDescriber;
+    executions = services.executions();
     this.request = request;
     this.tenantId = tenantId;
   }
 
-  /** Returns whether the replay has the memory that {@link #runStep} needs. */
-  boolean tryAcquireMemory() {
+  @Override
+  public boolean tryAcquireMemory() {
     if (heldBytes == 0
         && getNowNanos() >= resumeNanos
         && memory.tryAcquireRebuildBytes(
@@ -120,19 +116,21 @@ final class ReplayRun {
     return heldBytes > 0;
   }
 
-  /** Returns whether a new replay would have to repeat some work of this one. */
-  boolean hasStarted() {
+  @Override
+  public boolean hasStarted() {
     return attempt != null || maxHistoryBytes > SHORT_HISTORY_BYTES;
   }
 
-  void releaseMemory() {
+  @Override
+  public void releaseMemory() {
     attempt = null;
     setHeldBytes(0);
     endPause();
   }
 
   /** A replay whose tenant has too many paused ones starts again instead. */
-  void pauseForOtherTenants() {
+  @Override
+  public void pauseForOtherTenants() {
     if (attempt == null
         || !attempt.canPause()
         || !memory.getRebuildWaiters().isOtherTenantWaiting(tenantId, getNowNanos())) {
@@ -164,8 +162,8 @@ final class ReplayRun {
     heldBytes = newBytes;
   }
 
-  /** Takes a step. The last one answers {@code call}, and returns {@code DONE}. */
-  Task.Progress runStep(Call call, ActiveStream stream) {
+  @Override
+  public Task.Progress runStep(Call call, ActiveStream stream) {
     if (attempt != null) {
       return attempt.isReading ? Task.Progress.BLOCKED : attempt.runStep(call, stream);
     }
@@ -396,36 +394,20 @@ final class ReplayRun {
                   instance.getState(),
                   recorded.isMergedWithNext() ? null : recorded.effects());
       doAllStepsMatch &= isMatch;
-      addStep(
-          new ReplayStep(
-              ReplayRequests.describeCallback(invocation.getCallback()),
-              invocation.getArgument(),
-              invocation.getTimeMillis(),
-              invocation.getModuleVersion(),
-              invocation.getInput().toByteArray(),
-              instance.getState().length,
-              result.outputs().size(),
-              result.trap(),
-              isMatch));
+      addStep(stepDescriber.describeStep(invocation, instance, result, isMatch));
     }
 
     private void addStep(ReplayStep step) {
       stepCount++;
       steps.add(step);
-      replyBytes += getSizeBytes(step);
+      replyBytes += ReplaySteps.getSizeBytes(step);
       trimSteps(MAX_REPLY_BYTES);
     }
 
     private void trimSteps(int maxBytes) {
       while (replyBytes > maxBytes) {
-        replyBytes -= getSizeBytes(steps.removeFirst());
+        replyBytes -= ReplaySteps.getSizeBytes(steps.removeFirst());
       }
     }
-  }
-
-  private static int getSizeBytes(ReplayStep step) {
-    return STEP_OVERHEAD_BYTES
-        + step.input().length
-        + (step.trap() == null ? 0 : 3 * step.trap().length());
   }
 }

@@ -3,6 +3,8 @@ package dev.pawl.engine.log;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Steps through the typed effects of a checkpoint, which follow its two deltas.
@@ -10,11 +12,11 @@ import dev.pawl.protocol.wire.WireWriter;
  * <pre>
  * effects: | {@link Delta} of the state | delta of the timers | module name | typed effects |
  * output:  | type u8 | payload, sized |
- * trap:    | type u8 | the callback's input, sized | reason, sized |
+ * trap:    | type u8 | the callback's input, sized | reason, sized | log lines, each sized |
  * send:    | type u8 | payload, sized | key, sized | stream | partition | hop count |
  * </pre>
  *
- * <p>Without a typed effect, the module's name is omitted too.
+ * <p>Without a typed effect, the module's name is omitted too. A trap is the only effect.
  */
 public final class EffectCursor {
   /** Ordinals are stored. */
@@ -33,6 +35,7 @@ public final class EffectCursor {
   private final Slice moduleName = new Slice();
   private Type type = Type.OUTPUT;
   private String reason = "";
+  private List<byte[]> logLines = List.of();
   private final Slice key = new Slice();
   private Route route = new Route(0, 0, 0);
 
@@ -58,6 +61,7 @@ public final class EffectCursor {
   public void releaseEffect() {
     moduleName.clear();
     payload.clear();
+    logLines = List.of();
     key.clear();
   }
 
@@ -81,6 +85,7 @@ public final class EffectCursor {
     payload.readFrom(reader);
     if (type == Type.TRAP) {
       reason = reader.readString();
+      logLines = readLogLines(reader);
     } else if (type == Type.SEND) {
       key.readFrom(reader);
       route = new Route(reader.readCount(), reader.readCount(), reader.readCount());
@@ -112,6 +117,19 @@ public final class EffectCursor {
 
   public Route getRoute() {
     return route;
+  }
+
+  public List<byte[]> getLogLines() {
+    return logLines;
+  }
+
+  /** Reads to the end of {@code reader}. */
+  public static List<byte[]> readLogLines(WireReader reader) {
+    List<byte[]> lines = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      lines.add(reader.readSized());
+    }
+    return lines;
   }
 
   public String getReason() {

@@ -12,6 +12,11 @@ public interface Router {
     return 0;
   }
 
+  /** Returns whether the checkpoint of a trap gets the callback's last log lines. */
+  default boolean recordsLogLines() {
+    return false;
+  }
+
   /** Returns a number that changes whenever a route may have. */
   default long getRevision() {
     return 0;

@@ -133,7 +133,8 @@ final class DeadLetterRequests {
         body.argument(),
         body.timeMillis(),
         body.input(),
-        body.reason());
+        body.reason(),
+        body.logLines().stream().map(line -> new String(line, UTF_8)).toList());
   }
 
   void resubmitDeadLetter(Call call, ActiveStream target, ResubmitDeadLetter request) {

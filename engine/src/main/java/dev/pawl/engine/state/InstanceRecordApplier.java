@@ -285,7 +285,8 @@ final class InstanceRecordApplier {
                 record.getArgument(),
                 timeMillis,
                 effect.copyPayload(),
-                effect.getReason());
+                effect.getReason(),
+                effect.getLogLines());
         state.getRetained().appendDeadLetter(stream, record.getModuleId(), body);
       }
     }

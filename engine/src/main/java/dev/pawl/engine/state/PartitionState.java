@@ -261,11 +261,16 @@ public final class PartitionState {
    * epoch, past all values that may have been lost.
    */
   void startTerm(long skippedCount, long historyEpoch) {
-    long floor = historyEpoch << HISTORY_EPOCH_SHIFT;
+    long floor = getEpochFloor(historyEpoch);
     // The record's own step of 1 comes after the skip, since the lost log may have used that value.
     position = lostPositions.skipTo(position - 1, floor) + 1 + skippedCount;
     retained.lastSequence = lostSequences.skipTo(retained.lastSequence, floor) + skippedCount;
     termStartPosition = position;
+  }
+
+  /** Returns the value to which positions and sequences skip when a history epoch starts. */
+  public static long getEpochFloor(long historyEpoch) {
+    return historyEpoch << HISTORY_EPOCH_SHIFT;
   }
 
   /** Returns the first history epoch whose floor is above both counters. */

@@ -3,6 +3,7 @@ package dev.pawl.engine.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.wire.WireReader;
@@ -22,7 +23,7 @@ import java.util.function.Function;
  *
  * <pre>
  * output       | module | key | generation | time | payload | original id, if it was restored |
- * dead letter  | module | key | version | callback u8 | argument | time | input | reason |
+ * dead letter  | module | key | version | callback u8 | argument | time | input | reason | log lines |
  * </pre>
  */
 public final class RetainedBodies {
@@ -44,7 +45,8 @@ public final class RetainedBodies {
       int argument,
       long timeMillis,
       byte[] input,
-      String reason) {}
+      String reason,
+      List<byte[]> logLines) {}
 
   private RetainedBodies() {}
 
@@ -65,7 +67,9 @@ public final class RetainedBodies {
     WireWriter writer = new WireWriter().writeString(letter.module()).writeString(letter.key());
     writer.writeVarint(letter.moduleVersion()).writeByte(letter.callback().ordinal());
     writer.writeVarint(letter.argument()).writeVarint(letter.timeMillis());
-    return writer.writeSized(letter.input()).writeString(letter.reason()).toByteArray();
+    writer.writeSized(letter.input()).writeString(letter.reason());
+    letter.logLines().forEach(writer::writeSized);
+    return writer.toByteArray();
   }
 
   public static String decodeKey(byte[] body) {
@@ -120,7 +124,8 @@ public final class RetainedBodies {
         (int) in.readVarint(),
         in.readVarint(),
         in.readSized(),
-        in.readString());
+        in.readString(),
+        EffectCursor.readLogLines(in));
   }
 
   /** Passes the bodies of {@code entries} to {@code callback}: at once if all are in memory. */

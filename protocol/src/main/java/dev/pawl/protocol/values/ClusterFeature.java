@@ -96,6 +96,9 @@ public enum ClusterFeature {
   /** The log has the state that a put, reset, delete or rebuild replaces. */
   REPLACED_STATES(4),
 
+  /** A trap, and its dead letter, have the last lines that the callback logged. */
+  TRAP_LOG_LINES(4),
+
   /** Module versions may have the execution level of this name. */
   THIRD_SCRIPT_ENGINE(4),
   /** Binaries and configurations are files outside the catalog, on the nodes that need them. */

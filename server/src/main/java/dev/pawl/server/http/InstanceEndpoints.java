@@ -22,6 +22,7 @@ import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.values.InstanceQuery;
 import dev.pawl.server.rendering.QueryRows;
+import dev.pawl.server.rendering.ReplayRows;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -109,7 +110,13 @@ final class InstanceEndpoints {
         Route.of(
             "GET",
             INSTANCE + "/replay",
-            binder.bindChunked(InstanceEndpoints::replayInstance, REPLAY_BYTES)));
+            binder.bindChunked(InstanceEndpoints::replayInstance, REPLAY_BYTES),
+            "verbose"),
+        Route.of(
+            "GET",
+            MODULE + "/replay",
+            binder.bindChunked(InstanceEndpoints::replayOutput, REPLAY_BYTES),
+            "output_id"));
   }
 
   static FullHttpResponse getInstance(Exchange exchange, Admin admin) throws IOException {
@@ -277,8 +284,24 @@ final class InstanceEndpoints {
   static Row replayInstance(Exchange exchange, Admin admin) {
     ModulePath path = ModulePath.of(exchange);
     String key = exchange.getPathParameter("key");
-    Replay replay = admin.replayInstance(path.tenant(), path.stream(), path.module(), key);
-    return Rows.describeReplay(key, replay).add("steps", Rows.describeReplaySteps(replay));
+    boolean isVerbose = exchange.getBooleanParameter("verbose", false);
+    return describeReplay(
+        key, admin.replayInstance(path.tenant(), path.stream(), path.module(), key, isVerbose));
+  }
+
+  static Row replayOutput(Exchange exchange, Admin admin) {
+    ModulePath path = ModulePath.of(exchange);
+    String outputId = exchange.findQueryParameter("output_id");
+    if (outputId == null) {
+      throw Problems.createInvalidArgument("this operation needs the query parameter output_id");
+    }
+    return describeReplay(
+        "", admin.replayOutput(path.tenant(), path.stream(), path.module(), null, outputId));
+  }
+
+  private static Row describeReplay(String key, Replay replay) {
+    return ReplayRows.describeReplay(key, replay)
+        .add("steps", ReplayRows.describeReplaySteps(replay));
   }
 
   static FullHttpResponse rebuildInstance(Exchange exchange, Admin admin) throws IOException {

@@ -16,8 +16,6 @@ import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.MigrationCounts;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
-import dev.pawl.protocol.PartitionRequest.Replay;
-import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
@@ -25,7 +23,6 @@ import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.protocol.values.Webhook;
-import java.util.AbstractList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -201,7 +198,8 @@ public final class Rows {
         .add("callback", letter.callback())
         .add("argument", letter.argument())
         .add("reason", letter.reason())
-        .add("input", letter.input());
+        .add("input", letter.input())
+        .add("logs", letter.logLines());
   }
 
   public static Row describeLogLine(LogLine line) {
@@ -234,47 +232,5 @@ public final class Rows {
         .add("fuel_used", source.totals().fuelUsed())
         .addTime("history_start", source.historyStartMillis())
         .add("dead_letter_bytes", usage.deadLetterBytes());
-  }
-
-  /** Omits the steps. */
-  public static Row describeReplay(String key, Replay replay) {
-    return new Row()
-        .add("key", key)
-        .add("matches", replay.isMatch())
-        .add("from_creation", replay.isFromCreation())
-        .add("skipped_count", replay.skippedCount())
-        .add("step_count", replay.stepCount())
-        .add("replayed_state", replay.replayedState())
-        .add("stored_state", replay.storedState());
-  }
-
-  public static List<Row> describeReplaySteps(Replay replay) {
-    long firstNumber = replay.stepCount() - replay.steps().size() + 1;
-    // A view, since the rows take several times the memory of the steps.
-    return new AbstractList<>() {
-      @Override
-      public Row get(int index) {
-        return describeReplayStep(firstNumber + index, replay.steps().get(index));
-      }
-
-      @Override
-      public int size() {
-        return replay.steps().size();
-      }
-    };
-  }
-
-  private static Row describeReplayStep(long number, ReplayStep step) {
-    return new Row()
-        .add("step", number)
-        .addTime("time", step.timeMillis())
-        .add("callback", step.callback())
-        .add("argument", step.argument())
-        .add("module_version", step.moduleVersion())
-        .add("state_size", step.stateSize())
-        .add("output_count", step.outputCount())
-        .add("matches", step.isMatch())
-        .add("trap", step.trap())
-        .add("input", step.input());
   }
 }

@@ -839,6 +839,19 @@ paths:
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/replay:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: replayOutput
+      summary: Verbosely replays the one callback that made an output or a dead letter.
+      parameters:
+        - { name: output_id, in: query, required: true, schema: { type: string } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Replay" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/backtest:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -899,6 +912,8 @@ paths:
       operationId: replayInstance
       x-commands: [instance replay]
       summary: Executes an instance's retained history again, and compares the result.
+      parameters:
+        - { name: verbose, in: query, schema: { type: boolean, default: false }, description: "Adds each step's state, timers, outputs and logs." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Replay" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1374,7 +1389,7 @@ components:
         streams: { type: array, items: { $ref: "#/components/schemas/Stream" } }
     DeadLetter:
       type: object
-      required: [id, time_millis, module, module_version, key, callback, argument, reason, input_base64]
+      required: [id, time_millis, module, module_version, key, callback, argument, reason, input_base64, logs]
       properties:
         id: { type: string }
         time_millis: { type: integer, format: int64 }
@@ -1385,6 +1400,7 @@ components:
         argument: { type: integer, description: "The timer's id, or the previous version." }
         reason: { type: string }
         input_base64: { type: string, contentEncoding: base64 }
+        logs: { type: array, items: { type: string }, description: "The last 16 lines that the callback logged." }
     DeadLetterPage:
       type: object
       required: [dead_letters, next_page_token]
@@ -1599,6 +1615,7 @@ components:
         from_creation: { type: boolean }
         skipped_count: { type: integer, format: int64 }
         step_count: { type: integer, format: int64 }
+        previous_state_base64: { type: string, contentEncoding: base64, description: "The state before the callback of an output_id." }
         replayed_state_base64: { type: string, contentEncoding: base64 }
         stored_state_base64: { type: string, contentEncoding: base64 }
         steps: { type: array, items: { $ref: "#/components/schemas/ReplayStep" } }
@@ -1616,6 +1633,17 @@ components:
         matches: { type: boolean }
         trap: { type: [string, "null"] }
         input_base64: { type: string, contentEncoding: base64 }
+        state_base64: { type: string, contentEncoding: base64, description: "Only in a verbose replay, like the following." }
+        timers: { type: array, items: { $ref: "#/components/schemas/Timer" } }
+        outputs: { type: array, items: { $ref: "#/components/schemas/ReplayOutput" } }
+        logs: { type: array, items: { type: string }, description: "The last 16 lines." }
+    ReplayOutput:
+      type: object
+      required: [payload_base64]
+      properties:
+        destination_stream: { type: string, description: "Only a forwarded message has one." }
+        destination_key: { type: string }
+        payload_base64: { type: string, contentEncoding: base64 }
     NodePlacementList:
       type: object
       required: [nodes, moving_partition_count]

@@ -132,7 +132,7 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
-  void onlyAnAdministratorBacktestsAFile() throws Exception {
+  void administratorBacktestsAFileAndReaderReplaysAnOutput() throws Exception {
     Caller admin = createTenant("backtest");
     Caller reader =
         new Caller(1, createToken("backtest", "read").get("secret").asText(), admin.prefix());
@@ -146,6 +146,23 @@ class AdministrationApiTest extends HttpTestBase {
         .contains("\"rebuilt_count\":1");
     assertProblem(reader.call("POST", path + "?since=1h", silent), 403, "PERMISSION_DENIED");
     assertProblem(admin.call("POST", path, silent), 400, "INVALID_ARGUMENT");
+    String outputId =
+        reader
+            .callSuccessfully("GET", "/outputs?follow=false", "")
+            .replaceAll("(?s).*\"id\":\"([0-9-]+)\".*", "$1");
+    assertThat(
+            reader
+                .getJson("/modules/echo/replay?output_id=" + outputId)
+                .get("steps")
+                .get(0)
+                .get("outputs"))
+        .hasSize(1);
+    assertThat(
+            reader
+                .getJson("/modules/echo/instances/k/replay?verbose=true")
+                .get("matches")
+                .asBoolean())
+        .isTrue();
     assertProblem(admin.call("POST", path + "?since=soon", silent), 400, "INVALID_ARGUMENT");
   }
 

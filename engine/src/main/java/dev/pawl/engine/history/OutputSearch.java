@@ -1,0 +1,121 @@
+package dev.pawl.engine.history;
+
+import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.EffectCursor;
+import dev.pawl.engine.log.Format1Entry;
+import dev.pawl.engine.log.HistoryEvent.Location;
+import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.BackupItem;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.wire.WireReader;
+import dev.pawl.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the checkpoint of an output, which may have been consumed. No record has an output's
+ * sequence, so it counts back from the partition's last one, through all tenants' records.
+ */
+final class OutputSearch extends BackwardScan {
+  /** The checkpoint of an output or a dead letter, in an entry of that time. */
+  record Source(String key, Location location, long entryTimeMillis) {}
+
+  /**
+   * A record that has taken {@code count} sequences.
+   *
+   * @param source null unless it is a checkpoint of the scope's module
+   * @param floor the sequence to which it may first have skipped, or 0
+   */
+  private record Allocation(long count, @Nullable Source source, long floor) {}
+
+  private final int moduleId;
+  private final long sequence;
+  private long lastSequence;
+  private boolean isDecided;
+  private @Nullable Source source;
+
+  /** {@code lastSequence} is the partition's after the entry at {@code lastIndex}. */
+  OutputSearch(HistoryScope scope, long lastIndex, long lastSequence, long sequence) {
+    super(scope, lastIndex);
+    moduleId = scope.moduleId();
+    this.lastSequence = lastSequence;
+    this.sequence = sequence;
+  }
+
+  /** An extract lacks the other tenants' outputs. */
+  @Override
+  public int getOwnerId() {
+    return ALL_OWNERS;
+  }
+
+  @Override
+  boolean visitCommand(LogEntry entry, boolean isBeforeStartTime) {
+    for (Allocation allocation : listAllocations(entry).reversed()) {
+      isDecided = sequence > lastSequence - allocation.count();
+      if (isDecided) {
+        source = sequence <= lastSequence ? allocation.source() : null;
+        return false;
+      }
+      lastSequence -= allocation.count();
+      if (lastSequence == allocation.floor()) {
+        return false; // An accepted loss has skipped an unknown number.
+      }
+    }
+    return true;
+  }
+
+  private List<Allocation> listAllocations(LogEntry entry) {
+    List<Allocation> allocations = new ArrayList<>();
+    RecordCursor record = new RecordCursor().openEntry(Format1Entry.translate(entry.payload(), 0));
+    for (int index = 0; record.advance(); index++) {
+      int count = countBodies(record);
+      if (count > 0) {
+        boolean isInScope =
+            record.getType() == RecordType.CHECKPOINT && record.getModuleId() == moduleId;
+        Source checkpoint =
+            isInScope
+                ? new Source(
+                    record.getKey().decodeText(),
+                    new Location(entry.index(), index),
+                    record.getHeader().timeMillis())
+                : null;
+        allocations.add(new Allocation(count, checkpoint, 0));
+      } else if (record.getType() == RecordType.START_TERM) {
+        allocations.add(
+            new Allocation(record.getId(), null, PartitionState.getEpochFloor(record.getValue())));
+      }
+    }
+    return allocations;
+  }
+
+  /** Returns how many outputs and dead letters a record adds. */
+  private static int countBodies(RecordCursor record) {
+    if (record.getType() == RecordType.RESTORE_ITEM) {
+      BackupItem item = RecordCodec.decode(BackupItem.class, record.getEffects().toByteArray());
+      return item instanceof BackupItem.SavedBody ? 1 : 0;
+    } else if (record.getType() != RecordType.CHECKPOINT) {
+      return 0;
+    }
+    WireReader effects = new WireReader(record.getEffects().toByteArray());
+    Delta.skip(effects);
+    Delta.skip(effects);
+    int count = 0;
+    for (EffectCursor effect = new EffectCursor().open(effects); effect.advance(); ) {
+      count += effect.getType() == EffectCursor.Type.SEND ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** Returns whether the history reaches the sequence. */
+  boolean isDecided() {
+    return isDecided || sequence > lastSequence;
+  }
+
+  /** Returns null unless a callback of the scope's module has taken the sequence. */
+  @Nullable Source findSource() {
+    return source;
+  }
+}
