@@ -28,7 +28,7 @@ Splitting each entry as it is written, into a file beside its segment, would avo
 A saturated disk divides its bandwidth by the bytes in flight. The WAL had 8 MiB, and the store 512 KiB, with pauses for the WAL's sake. So under overload no flush finished in time, no segment was recycled,
 and the log grew without a bound, into new blocks, which [such disks write slowly](merge-pause.md#why-syncs-became-slow-under-load).
 
-While the log exceeds its window by a sixteenth, the WAL now has one frame in flight, and the store does not pause. We emulated one queue of 400 MB/s for three nodes, with a scratch change of `LocalFile`, and `log-mib=448`.
+While the log is overdue, the WAL now has one frame in flight, and the store does not pause. At first that meant a sixteenth over its window. We emulated one queue of 400 MB/s for three nodes, with a scratch change of `LocalFile`, and `log-mib=448`.
 `zipf` was offered 1.3 million/s for 25 s, in one run each.
 
 | Build | A node's largest WAL | New files after the first 5 s | Goodput |
@@ -37,6 +37,10 @@ While the log exceeds its window by a sixteenth, the WAL now has one frame in fl
 | After | 678 MB | 144 MB | 873,000/s |
 
 The emulation has no penalty for new blocks, so it shows only the price: flushes are paid when they are due.
+
+On a 32-core VM with a slow disk, `zipf` offered 7 million/s had a goodput of 3.05 and 2.51 million with the rule, and 2.25 and 2.47 without. But `fleet` at 400,000/s had a p99 of 1.2 and 2.8 s just after its preload,
+with syncs of 70 to 180 ms. One frame per such sync is less than that load needs, so the rule probably made seconds of a burst that the log could have absorbed. We did not run that without the rule.
+**It now applies from three times the window,** and only bounds the log.
 
 We also tried the same rule for late extracts. `fleet`'s WAL then grew by 26 MB/s instead of 110, but its rate fell from about 400,000/s to 240,000. Late extracts cost only free space, so they stay deferred.
 

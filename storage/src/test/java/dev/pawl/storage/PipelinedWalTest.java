@@ -112,7 +112,11 @@ class PipelinedWalTest {
   @Test
   void framesDoNotOverlapWhileAFlushIsOverdue() {
     createNode(1);
-    submitFrames(1, 400);
+    submitFrames(1, 300);
+    node.runFor(IDLE_DURATION);
+    assertThat(countOverlappingSyncs()).as("the count after a burst").isGreaterThan(1);
+
+    submitFrames(1, 1000);
     node.runFor(IDLE_DURATION);
     assertThat(countOverlappingSyncs()).isEqualTo(1);
 

@@ -20,7 +20,9 @@ public final class LogWindow {
   private static final double MIN_FLUSH_DEPTH = 0.5;
   private static final double MAX_FLUSH_DEPTH = 0.85;
   private static final double RELOCATION_DEPTH = 1.25;
-  private static final double OVERDUE_DEPTH = 1.0625;
+
+  /** Below this, the log absorbs a burst, and commits keep their priority over flushes. */
+  private static final double OVERDUE_DEPTH = 3;
 
   /** A group counts as stalled if it has no entry in this newest fraction of the log. */
   private static final double IDLE_DEPTH = 0.25;
@@ -92,7 +94,7 @@ public final class LogWindow {
     return newStart > oldStart;
   }
 
-  /** Returns whether unreleased entries keep the log's start well outside the window. */
+  /** Returns whether unreleased entries keep the log's start far outside the window. */
   boolean isFlushOverdue() {
     return index.getLogStartSegment() < findFirstWithinBytes((long) (logBytes * OVERDUE_DEPTH));
   }
