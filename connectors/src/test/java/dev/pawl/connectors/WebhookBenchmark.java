@@ -77,13 +77,21 @@ class WebhookBenchmark {
       createStreams(client, receiver).forEach(id -> sources.add(producer.createSource(id)));
       try {
         // This warms up the nodes and the receiver. The measured connector is a new process.
-        startConnector();
-        sendMessages(WARM_UP_SECONDS);
+        launchConnector();
+        sendMessages(Duration.ofSeconds(WARM_UP_SECONDS));
         connector.stop();
-        startConnector();
+        long launchNanos = System.nanoTime();
+        Path logFile = launchConnector();
+        // It starts under load, so its first window follows a backlog.
+        for (int count = 0; !isReady(logFile); count++) {
+          assertThat(count).as(Files.readString(logFile)).isLessThan(600);
+          sendMessages(Duration.ofMillis(100));
+        }
         measurementStartNanos = System.nanoTime();
+        System.out.printf(
+            "Connector: ready after %d ms%n", (measurementStartNanos - launchNanos) / 1_000_000);
         Duration startCpu = getConnectorCpu();
-        sendMessages(SECONDS);
+        sendMessages(Duration.ofSeconds(SECONDS));
         System.out.printf(
             "Connector: %d us of CPU per alert%n",
             getConnectorCpu().minus(startCpu).toNanos() / 1000 / RATE / SECONDS);
@@ -109,13 +117,13 @@ class WebhookBenchmark {
   }
 
   private void runFaults() throws IOException {
-    sendMessages(1);
+    sendMessages(Duration.ofSeconds(1));
     cluster.kill(1 + random.nextInt(3));
-    sendMessages(4);
+    sendMessages(Duration.ofSeconds(4));
     connector.close();
-    sendMessages(1);
+    sendMessages(Duration.ofSeconds(1));
     isRepaired = true;
-    startConnector();
+    launchConnector();
     sends.forEach(CompletableFuture::join);
     Polling.waitUntil(TIMEOUT, () -> fixture.countOutputs() >= sends.size());
   }
@@ -136,16 +144,14 @@ class WebhookBenchmark {
     return streamIds.stream().map(Future::resultNow).toList();
   }
 
-  private void startConnector() throws IOException {
+  private Path launchConnector() throws IOException {
     Path logFile = Files.createTempFile(directory, "connector", ".log");
-    long startNanos = System.nanoTime();
     connector = WebhookFixture.startConnector(cluster, logFile, JVM_OPTIONS);
-    assertThat(
-            Polling.waitUntil(TIMEOUT, () -> Files.readString(logFile).contains("Delivering to")))
-        .as(Files.readString(logFile))
-        .isTrue();
-    System.out.printf(
-        "Connector: ready after %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
+    return logFile;
+  }
+
+  private static boolean isReady(Path logFile) throws IOException {
+    return Files.readString(logFile).contains("Delivering to");
   }
 
   private Duration getConnectorCpu() {
@@ -153,9 +159,9 @@ class WebhookBenchmark {
   }
 
   /** Open loop. The busiest tenant of 3,000 gets 2% of the messages, and some failing ones much. */
-  private void sendMessages(int seconds) {
+  private void sendMessages(Duration duration) {
     long startNanos = System.nanoTime();
-    for (long index = 0; index < (long) seconds * RATE; index++) {
+    for (long index = 0; index < duration.toMillis() * RATE / 1000; index++) {
       long intendedNanos = startNanos + TimeUnit.SECONDS.toNanos(index) / RATE;
       LockSupport.parkNanos(intendedNanos - System.nanoTime());
       int rank = (int) (Math.pow(random.nextDouble(), 2) * WEBHOOK_COUNT);
