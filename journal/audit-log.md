@@ -29,6 +29,14 @@ A cap for each tenant alone allows 100 million entries with 100,000 tenants. Evi
 
 It cannot deploy, because a module can `send` to its tenant's other streams.
 
+## Planted bugs
+
+| Bug | Caught by |
+|---|---|
+| The catalog records a repeated report again | `CHANGES_ARE_AUDITED`, in 8 of seeds 1 to 10; `ChangeReporterTest` |
+| A partition lets a stream's token reach its whole tenant | `TokenAccountabilityTest` |
+| The interceptor does not check the caller's scope | `ChangeReporterTest` |
+
 ## What it found
 
 - A partition answers a known change id with the stored success before it authorizes the request. The interceptor of erasures trusted that success, so a tenant could enter another tenant's key into the ledger, and a restore would have dropped that key. The interceptor now checks the caller's scope.

@@ -21,6 +21,8 @@ Two traps were avoided. The HTTP client's default of five connections for a host
 
 A backoff closes the consumer and reads its pages again, so a request is first repeated for half a second.
 
+A planted bug that moved the cursor past a refused output survived the end-to-end test of failing webhooks, whose receivers refuse all outputs or recover within the quick retries. `DeliveryProgressTest` was added for it.
+
 ## Not built
 
 `Retry-After` and 410 get no special treatment, a rotation has no period with two signatures, and one connector cannot be split into shards.
