@@ -15,7 +15,7 @@ The only way to a tenant's endpoint was the example worker, which read one subsc
 | Which HTTP client? | Apache HttpClient, whose resolver is pluggable, so the guard's answer is the address that gets the connection | The JDK's resolves by itself, so a name could change its address after the check |
 | Redirects | A failure | Following them needs the guard again, and changes where signed data goes |
 
-These were decided by reading, and only the chosen design was built. Its figures are in [the guide](../docs/webhooks.md#speed).
+These were decided by reading, and only the chosen design was built.
 
 Two traps were avoided. The HTTP client's default of five connections for a host would let one hanging tenant block all that share a provider. And a name lookup is a native call, which blocks a virtual thread's carrier, so lookups run on platform threads.
 
