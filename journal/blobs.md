@@ -41,7 +41,7 @@ This needs nothing from moves of replicas or of slices. Tying the copies to the 
 
 Admission by the pool's total is gone, since modules can be evicted. Without any admission, one stream's 16 modules could exceed the cache and never be loaded together. So a version records its compiled size, and one tenant's current modules may take half of the pool.
 
-Loading only on demand would make each failover compile a share of all modules, and loading everything first would make a restart as long as that takes. Nodes load in advance while there is room, and count as warm after 5 s of it.
+Loading only on demand would make each failover compile a share of all modules, and loading everything first would make a restart as long as that takes. Nodes load in advance while there is room, and count as warm after 5 s of it, or [up to 60 s](tenants-speed.md#restarts) with up to 8,192 modules.
 
 The run with 100,000 tenants found a bug that the tests had not: the cache filled first, the definitions grew afterwards, and nothing was evicted for them. The account reached 859 MB of 671. `definitionsDisplaceLoadedModules` fails without the fix.
 

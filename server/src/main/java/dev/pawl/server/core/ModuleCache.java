@@ -54,8 +54,16 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private static final long PRELOAD_RETENTION_MILLIS = 30_000;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** After this, replicas count as warm although loads in advance continue. */
-  private static final long MAX_WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /**
+   * After this, replicas count as warm although loads in advance continue. A leader that lacks a
+   * module makes its messages wait, while the previous one could have served them.
+   */
+  static final long MAX_WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** More loads would not end in that time, so replicas wait only for the first of them. */
+  static final int MAX_AWAITED_LOAD_COUNT = 8192;
+
+  static final long SHORT_WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A load that a caller waits for queues behind at most this many others. */
   private static final int MAX_ADVANCE_LOAD_COUNT = 8;
@@ -134,6 +142,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private final AtomicLong catalogBytes = new AtomicLong();
 
   private final AtomicLong loadedBytes = new AtomicLong();
+  private long warmUpStartNanos;
   private volatile long warmUpEndNanos;
   private Catalog catalog = Catalog.EMPTY;
 
@@ -403,7 +412,11 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
       previous.forEach(this::release);
     }
     if (advanceLoadCount.get() == 0) {
-      warmUpEndNanos = clock.getMonotonicNanos() + MAX_WARM_UP_NANOS;
+      warmUpStartNanos = clock.getMonotonicNanos();
+      warmUpEndNanos = warmUpStartNanos + MAX_WARM_UP_NANOS;
+    }
+    if (advanceQueue.size() > MAX_AWAITED_LOAD_COUNT) {
+      warmUpEndNanos = warmUpStartNanos + SHORT_WARM_UP_NANOS;
     }
     startAdvanceLoads();
   }

@@ -31,6 +31,10 @@ import org.junit.jupiter.api.Test;
 class ModuleCacheTest {
   private static final int IMAGE_BYTES = 60_000;
   private static final long POOL_BYTES = 20L * IMAGE_BYTES;
+  private static final byte[] WASM =
+      TestCluster.compile(
+          "(module (memory (export \"memory\") 1) (func (export \"on_message\")) (data (i32.const 0) \"%s\"))"
+              .formatted("x".repeat(IMAGE_BYTES)));
 
   private final Pool pool = new Pool("module_bytes", POOL_BYTES);
   private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
@@ -59,6 +63,32 @@ class ModuleCacheTest {
 
     assertThat(estimatedBytes).isGreaterThanOrEqualTo(pool.getUsedAmount());
     assertThat(pool.getUsedAmount()).isGreaterThan(2L * IMAGE_BYTES);
+  }
+
+  @Test
+  void replicasWaitForLoadsUpToATimeout() {
+    addStream(1, 1);
+    clock.runFor(ModuleCache.MAX_WARM_UP_NANOS / 1_000_000 - 1);
+    assertThat(cache.isLoading()).isTrue();
+    clock.runFor(1);
+    assertThat(cache.isLoading()).isFalse();
+
+    runBackgroundTasks();
+    addStream(2, 1);
+    assertThat(cache.isLoading()).isTrue();
+    runBackgroundTasks();
+    assertThat(cache.isLoading()).isFalse();
+  }
+
+  @Test
+  void replicasWaitOnlyBrieflyForMoreLoadsThanCouldEndInThatTime() {
+    enableBlobs();
+    IntStream.rangeClosed(1, ModuleCache.MAX_AWAITED_LOAD_COUNT + 100)
+        .forEach(streamId -> addStream(streamId, 1));
+    clock.runFor(ModuleCache.SHORT_WARM_UP_NANOS / 1_000_000 - 1);
+    assertThat(cache.isLoading()).isTrue();
+    clock.runFor(1);
+    assertThat(cache.isLoading()).isFalse();
   }
 
   @Test
@@ -205,12 +235,8 @@ class ModuleCacheTest {
     List<Version> versions = new ArrayList<>();
     for (int number = 1; number <= versionCount; number++) {
       String hash = "hash-" + codes.size();
-      byte[] wasm =
-          TestCluster.compile(
-              "(module (memory (export \"memory\") 1) (func (export \"on_message\")) (data (i32.const 0) \"%s\"))"
-                  .formatted("x".repeat(IMAGE_BYTES)));
-      binariesByHash.put(hash, wasm);
-      versions.add(new Version(number, hash, wasm.length, 0, 1, 0, IMAGE_BYTES, 0, false));
+      binariesByHash.put(hash, WASM);
+      versions.add(new Version(number, hash, WASM.length, 0, 1, 0, IMAGE_BYTES, 0, false));
       codes.add(versions.getLast().getCodeId());
     }
     var module = new ModuleDefinition(streamId, "m", versions);
