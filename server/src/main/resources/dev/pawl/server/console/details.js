@@ -42,8 +42,8 @@ async function searchDeadLetters(streamPath, text, signal) {
     const page = await getJson([...streamPath, "dead-letters"], query);
     totalCount += page.dead_letters.length;
     for (const letter of page.dead_letters) {
-      const { key, module, id, reason } = letter;
-      if (![key, module, id, reason].join("\n").includes(text)) {
+      const { key, module, id, reason, logs } = letter;
+      if (![key, module, id, reason, ...logs].join("\n").includes(text)) {
         continue;
       }
       if (sizeBytes < MAX_DEAD_LETTER_BYTES * (key === text ? 2 : 1)) {
@@ -62,7 +62,20 @@ async function searchLogs(streamPath, text, signal) {
   const query = text === "" ? {} : { contains: text };
   const { lines, omitted_count: count } = await getJson([...streamPath, "logs"], query, signal);
   const notice = `${formatCount(count)} older lines are omitted; the filter searches all.`;
-  return { rows: lines.toReversed(), notice: count === 0 ? "" : notice };
+  if (text === "") {
+    return { rows: lines.toReversed(), notice: count === 0 ? "" : notice };
+  }
+  // A partition keeps few recent lines, but a dead letter keeps those of its callback.
+  const letters = await searchDeadLetters(streamPath, text, signal);
+  const getIdentity = (line) =>
+    JSON.stringify([line.time_millis, line.key, line.module, line.text]);
+  const recentIdentities = new Set(lines.map(getIdentity));
+  const keptLines = letters.rows
+    .flatMap((letter) => letter.logs.map((line) => ({ ...letter, text: line })))
+    .filter((line) => [line.key, line.module, line.text].join("\n").includes(text))
+    .filter((line) => !recentIdentities.has(getIdentity(line)));
+  const rows = [...keptLines, ...lines].sort((left, right) => left.time_millis - right.time_millis);
+  return { rows: rows.reverse(), notice: count === 0 ? letters.notice : notice };
 }
 
 export async function loadDeadLetters(streamPath, selectInstance, signal) {
@@ -71,6 +84,7 @@ export async function loadDeadLetters(streamPath, selectInstance, signal) {
     { title: "Id", render: (letter) => letter.id },
     { title: "Callback", render: (letter) => letter.callback },
     { title: "Reason", style: "text", render: (letter) => letter.reason },
+    { title: "Log", style: "text", render: (letter) => createLogLines(letter.logs) },
     { title: "Input", style: "text", render: (letter) => createInputDetails(letter.input_base64) },
   ];
   const search = searchDeadLetters.bind(null, streamPath);
@@ -98,6 +112,14 @@ function createEventColumns(selectInstance) {
     { title: "Module", render: (event) => event.module },
     createKeyColumn(selectInstance),
   ];
+}
+
+function createLogLines(lines) {
+  return createElement(
+    "div",
+    {},
+    ...lines.map((line) => createElement("div", {}, createElement("code", {}, line))),
+  );
 }
 
 function createInputDetails(base64) {

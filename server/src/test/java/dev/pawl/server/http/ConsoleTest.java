@@ -435,6 +435,23 @@ class ConsoleTest extends HttpTestBase {
   }
 
   @Test
+  void findsTheLogLinesOfADeadLetterAfterTheRecentLinesHaveMovedOn() throws Exception {
+    Caller caller = createTenant("noisy");
+    deployTrappingModule("noisy");
+    caller.callSuccessfully(
+        "POST", "/messages", JSON.writeValueAsString(Map.of("key", "early", "payload", MARKUP)));
+    while (!caller.getJson("/logs?contains=early").get("lines").isEmpty()) {
+      caller.callSuccessfully("POST", "/messages", createBatch(300));
+    }
+    openStream(caller.token(), "noisy/gps");
+
+    browser.findElement("#logs input").sendKeys("early");
+    browser.waitForText("#logs code", MARKUP::equals);
+    browser.findElement("#dead-letters input").sendKeys("early");
+    browser.waitForText("#dead-letters [data-title=Log]", MARKUP::equals);
+  }
+
+  @Test
   void showsTheQuotaThatDeadLettersFill() throws Exception {
     Caller caller = createTenant("full");
     caller.callSuccessfully("PUT", "/modules/echo", "export function onMessage() { throw 1; }");
