@@ -75,3 +75,16 @@ With 3,000 tenants at 10,000 messages/s on 8 cores, a killed node cost its keys 
 Its replicas counted as warm after 5 s of loading modules, so it led again while one thread still had most of 3,900 modules to load. They now wait for up to 60 s. With over 8,192 modules that would not suffice,
 so such a node keeps the 5 s, and its stalls.
 At 8,000/s on 12 busy cores, the windows after a restart then had a p99 of 64, 39, 39, 38, 43 and 36 ms, against 44 to 82 ms before the kill and 160 ms in its window. Each is one run, and both were verified.
+
+## The never-profiled rules, and fallbacks
+
+`bench/measure-rules.sh` with 96 scripts or 60 Rust modules, on one thread of a busy machine. Each figure is the best of seven rounds of one run, in µs per callback, with the median in parentheses.
+
+| Rules | 0.2.0's engine, interpreted | Interpreted | Native tier | Gain | Fallbacks |
+|---|---|---|---|---|---|
+| Scripts, profiled | 1,129 (1,487) | 422 (448) | 39 (49) | 29 | 0 of 105,768 |
+| Scripts, never profiled | 1,794 (2,536) | 861 (909) | 63 (79) | 28 | 0 of 105,768 |
+| Rust, profiled | | 176 (180) | 24 (29) | 7.4 | 0.9% |
+| Rust, never profiled | | 157 (172) | 27 (46) | 5.8 | 1.3% |
+
+The Rust modules ran only 1,750 callbacks each. Their 16 to 22 fallbacks are those before a further compilation, so the share falls as a module keeps running.
