@@ -33,7 +33,20 @@ final class ModuleNewCommand implements Callable<Integer> {
     RUST,
     ASSEMBLYSCRIPT,
     GO,
-    JAVASCRIPT;
+    JAVASCRIPT,
+    TYPESCRIPT;
+
+    String getSdkName() {
+      return (this == TYPESCRIPT ? JAVASCRIPT : this).name().toLowerCase(Locale.ROOT);
+    }
+
+    String getRunCommands() {
+      return switch (this) {
+        case JAVASCRIPT -> "pawl module run module.js";
+        case TYPESCRIPT -> "./build.sh\n  pawl module run module.js";
+        default -> "./build.sh\n  pawl module run module.wasm";
+      };
+    }
 
     List<String> getSdkFiles() {
       return switch (this) {
@@ -43,7 +56,7 @@ final class ModuleNewCommand implements Callable<Integer> {
                 "Cargo.toml", "src/event_time.rs", "src/lib.rs", "src/schema.rs", "src/state.rs");
         case ASSEMBLYSCRIPT -> List.of("host.ts", "index.ts");
         case GO -> List.of("go.mod", "host.go", "pawl.go", "runtime.go");
-        case JAVASCRIPT -> List.of("pawl.d.ts");
+        case JAVASCRIPT, TYPESCRIPT -> List.of("pawl.d.ts");
       };
     }
 
@@ -54,6 +67,14 @@ final class ModuleNewCommand implements Callable<Integer> {
         case ASSEMBLYSCRIPT -> List.of("build.sh", "package.json", "module.ts");
         case GO -> List.of("build.sh", "go.mod", "main.go");
         case JAVASCRIPT -> List.of("jsconfig.json", "module.js");
+        case TYPESCRIPT ->
+            List.of(
+                "build.sh",
+                "globals.ts",
+                "module.test.ts",
+                "module.ts",
+                "package.json",
+                "tsconfig.json");
       };
     }
   }
@@ -66,7 +87,7 @@ final class ModuleNewCommand implements Callable<Integer> {
   @Option(
       names = "--language",
       required = true,
-      paramLabel = "c|rust|assemblyscript|go|javascript",
+      paramLabel = "c|rust|assemblyscript|go|javascript|typescript",
       description = "The module's language.")
   private Language language;
 
@@ -75,11 +96,11 @@ final class ModuleNewCommand implements Callable<Integer> {
     checkDirectoryIsUnused();
     String name = language.name().toLowerCase(Locale.ROOT);
     for (String file : language.getSdkFiles()) {
-      writeFile(SDK_DIRECTORY + "/" + file, readResource(name + "/" + file));
+      writeFile(SDK_DIRECTORY + "/" + file, readResource(language.getSdkName() + "/" + file));
     }
     for (String file : language.getExampleFiles()) {
       String text = readResource("examples/" + name + "/" + file);
-      writeFile(file, text.replace("../../" + name, "./" + SDK_DIRECTORY));
+      writeFile(file, text.replace("../../" + language.getSdkName(), "./" + SDK_DIRECTORY));
     }
     writeFile("messages.jsonl", readResource("examples/messages.jsonl"));
     spec.commandLine()
@@ -89,10 +110,7 @@ final class ModuleNewCommand implements Callable<Integer> {
             Created a project in %s. In that directory, run:
               %s --input messages.jsonl --advance 1m
             """,
-            TerminalText.escape(directory.toString()),
-            language == Language.JAVASCRIPT
-                ? "pawl module run module.js"
-                : "./build.sh\n  pawl module run module.wasm")
+            TerminalText.escape(directory.toString()), language.getRunCommands())
         .flush();
     return ExitCode.OK;
   }

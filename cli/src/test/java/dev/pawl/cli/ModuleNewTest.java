@@ -18,7 +18,8 @@ class ModuleNewTest {
     "c, build.sh, pawl/pawl.h",
     "go, go.mod, pawl/pawl.go",
     "rust, Cargo.toml, pawl/src/lib.rs",
-    "assemblyscript, module.ts, pawl/index.ts"
+    "assemblyscript, module.ts, pawl/index.ts",
+    "typescript, tsconfig.json, pawl/pawl.d.ts"
   })
   void projectRefersToItsOwnCopyOfTheSdk(String language, String referringFile, String sdkFile) {
     Path project = directory.resolve("new project");
