@@ -22,3 +22,13 @@ instead of 1,129 in `ModuleLoadingTest.aDeployedModuleIsChargedWhenItsDeployIsAn
 **Cost.** A rollback and the first replay of an earlier version wait for one load. Eviction is in the order of loads, because loops cache modules and the cache sees no use.
 
 **Tests.** That test, and `ModuleCacheTest`, which serves a catalog larger than the pool in a random order and checks the bound after each request.
+
+## Modules of led streams come first
+
+A node loads the modules of all streams that it hosts in advance, until the cache is full. With 30,000 tenants of `tenants` on three nodes of 8,000 MiB, the cache of 1.2 GB filled in the order of the deploys, so two thirds of it went to streams
+that other nodes lead. The first messages then waited for loads of about 15 ms each, and timed out. Now a stream whose preferred leader is this node goes to the front of the queue, and its module replaces those that only a failover would need.
+Its own gain on a cluster was not measured. The preference is read when a stream's row or hosts change, so it can be outdated after a mere change of leaders.
+
+The same run showed that `TenantExecutor` starved a tenant's second module for as long as new tenants kept arriving: each started at the virtual time, which only a queue with used time advanced. Now every task advances it by an equal share.
+
+Running a script's load as machine code would cut those 15 ms, of which the interpreter takes 70%. It was not built, since the image would then depend on the compiler with no comparison between the tiers.

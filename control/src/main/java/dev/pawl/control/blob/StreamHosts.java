@@ -82,6 +82,13 @@ public final class StreamHosts {
     return !hasBlobs || getPartitions(catalog, stream).anyMatch(hostedPartitions::get);
   }
 
+  /** Returns whether this node is the preferred leader of one of the stream's partitions. */
+  public boolean isLed(Catalog catalog, StreamDefinition stream) {
+    return getPartitions(catalog, stream)
+        .filter(hostedPartitions::get)
+        .anyMatch(partition -> catalog.getAssignment(partition).target().indexOf(nodeId) == 0);
+  }
+
   Need getNeed(Catalog catalog, String sha256) {
     if (!hasBlobs || !hasAnyGroup() || !catalog.isBinaryReferenced(sha256)) {
       return Need.NONE;

@@ -485,6 +485,7 @@ final class ControlLoop implements NodeLoop {
     boolean hasHostingChanged = hosts.update(catalog);
     Predicate<StreamDefinition> isHosted = stream -> hosts.isHosted(catalog, stream);
     modules.setCatalog(catalog);
+    modules.setLedStreams(stream -> hosts.isLed(catalog, stream));
     if (hasHostingChanged) {
       blobs.onHostingChanged();
     }

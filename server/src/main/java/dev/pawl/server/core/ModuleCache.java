@@ -101,6 +101,10 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     @Nullable Long readFailureNanos;
     boolean isRequested;
     boolean isVariant;
+
+    /** Whether this node was the preferred leader for one of its streams. */
+    boolean isLed;
+
     @Nullable InvalidModuleException loadError;
 
     Slot(CodeId code, int tenantId, int wasmBytes, int configBytes, long loadedBytes) {
@@ -133,6 +137,9 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   /** In the order of their loads. */
   private final SequencedSet<Slot> loadedSlots = new LinkedHashSet<>();
 
+  /** The loaded modules that only a failover needs, which make room for those of led streams. */
+  private final SequencedSet<Slot> standbySlots = new LinkedHashSet<>();
+
   private final SequencedSet<Slot> advanceQueue = new LinkedHashSet<>();
   private final AtomicInteger advanceLoadCount = new AtomicInteger();
   private final AtomicLong evictionCount = new AtomicLong();
@@ -145,6 +152,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private long warmUpStartNanos;
   private volatile long warmUpEndNanos;
   private Catalog catalog = Catalog.EMPTY;
+  private Predicate<StreamDefinition> isLed = _ -> true;
 
   /**
    * What other data leaves to the modules and their definitions; see {@link #setAvailableBytes}.
@@ -294,6 +302,11 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     }
   }
 
+  /** Makes loads in advance favor the streams for which this node is a preferred leader. */
+  synchronized void setLedStreams(Predicate<StreamDefinition> isLed) {
+    this.isLed = isLed;
+  }
+
   /** Retains the versions that a hosted stream has in the catalog, and drops its others. */
   synchronized void updateStream(int streamId, Predicate<StreamDefinition> isHosted) {
     StreamDefinition stream = catalog.findStream(streamId);
@@ -388,6 +401,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private void setReferences(int streamId, @Nullable StreamDefinition stream) {
     List<Reference> previous = referencesByStreamId.remove(streamId);
     if (stream != null) {
+      boolean isStreamLed = isLed.test(stream);
       List<Reference> references = new ArrayList<>(1);
       for (ModuleDefinition module : stream.modules()) {
         for (Version version : module.versions()) {
@@ -400,8 +414,13 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
                     version.configBytes(),
                     version.estimateLoadedBytes());
             references.add(addReference(slot, module.isActive(version)));
+            slot.isLed |= isStreamLed;
             if (module.isActive(version) && slot.module == null) {
-              advanceQueue.add(slot);
+              if (slot.isLed) {
+                advanceQueue.addFirst(slot);
+              } else {
+                advanceQueue.add(slot);
+              }
             }
           }
         }
@@ -487,11 +506,27 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
   private void startAdvanceLoads() {
     while (!advanceQueue.isEmpty() && advanceLoadCount.get() < MAX_ADVANCE_LOAD_COUNT) {
       Slot slot = advanceQueue.removeFirst();
+      if (slot.isLed && slot.module == null) {
+        unloadStandbyModules();
+      }
       CompletableFuture<@Nullable Void> loadEnd =
           getResidentBytes() < pool.getCapacity() ? startLoad(slot, null) : null;
       if (loadEnd != null) {
         advanceLoadCount.incrementAndGet();
         var _ = loadEnd.thenRun(this::endAdvanceLoad);
+      }
+    }
+  }
+
+  /** Unloads modules that no caller has asked for, until a load in advance has room. */
+  private void unloadStandbyModules() {
+    while (getResidentBytes() >= pool.getCapacity() && !standbySlots.isEmpty()) {
+      Slot slot = standbySlots.removeFirst();
+      if (!slot.isLed && slot.lastUse < 0) {
+        unload(slot);
+        if (slot.lastUse >= 0) {
+          evictionCount.incrementAndGet(); // A loop has taken it meanwhile, and must drop it.
+        }
       }
     }
   }
@@ -562,6 +597,9 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
       loader.getRuntime().activate(module, slot.tenantId, slot.code.sha256());
       slot.module = module;
       loadedSlots.add(slot);
+      if (!slot.isLed) {
+        standbySlots.add(slot);
+      }
       loadedBytes.addAndGet(slot.loadedBytes);
     }
   }
@@ -605,6 +643,7 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
 
   private void unload(Slot slot) {
     if (loadedSlots.remove(slot)) {
+      standbySlots.remove(slot);
       loader.getRuntime().deactivate(requireNonNull(slot.module));
       slot.module = null;
       loadedBytes.addAndGet(-slot.loadedBytes);

@@ -151,6 +151,21 @@ class ModuleCacheTest {
   }
 
   @Test
+  void fullCacheKeepsTheModulesOfLedStreams() {
+    enableBlobs();
+    cache.setLedStreams(stream -> stream.id() % 6 == 0);
+    for (int streamId = 1; streamId <= 60; streamId++) {
+      addStream(streamId, streamId, 1);
+      runBackgroundTasks();
+    }
+
+    assertThat(cache.getResidentBytes()).isBetween(POOL_BYTES / 2, POOL_BYTES * 5 / 4);
+    for (int streamId = 6; streamId <= 60; streamId += 6) {
+      assertThat(cache.findModule(codes.get(streamId - 1))).as("stream " + streamId).isNotNull();
+    }
+  }
+
+  @Test
   void withBlobsMemoryFollowsTheHostedStreams() {
     enableBlobs();
     isHosted = stream -> stream.id() <= 2;
