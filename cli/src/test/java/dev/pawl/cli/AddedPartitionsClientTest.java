@@ -20,9 +20,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Clients that connected before the cluster gained partitions. */
+@Tag("slow")
 class AddedPartitionsClientTest extends ClientCommandsTestBase {
   private static final int KEY_COUNT = 40;
 

@@ -30,12 +30,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the same commands on streams of several widths, on five processes. */
 @Timeout(300)
+@Tag("slow")
 class NarrowStreamTest {
   private static final int PARTITION_COUNT = 10;
   private static final String COUNTER =

@@ -11,11 +11,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Recreates a stream while earlier owners of its Kafka partition go on at any later time. */
+@Tag("slow")
 class StreamStartsTest {
   enum Bypass {
     RESET,

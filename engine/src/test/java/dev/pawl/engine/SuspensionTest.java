@@ -9,11 +9,13 @@ import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what happens around a callback that takes many slices. */
+@Tag("slow")
 class SuspensionTest {
   private static final String BURN = "; burn 1900000";
 

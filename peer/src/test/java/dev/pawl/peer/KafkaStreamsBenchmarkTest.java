@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.bench.workload.ZipfWorkload;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs three real brokers with fsync and the application, on a small workload. */
+@Tag("slow")
 class KafkaStreamsBenchmarkTest {
   private static final int KEY_COUNT = 2_000;
   private static final String JVM_OPTIONS = "-Xmx384m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";

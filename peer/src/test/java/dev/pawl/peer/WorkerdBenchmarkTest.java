@@ -16,8 +16,10 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class WorkerdBenchmarkTest {
   private static final Workload WORKLOAD =
       new TenantsWorkload(1, 60, 1, new TenantsOptions(3, Language.JAVASCRIPT, null));

@@ -7,9 +7,11 @@ import com.sun.management.ThreadMXBean;
 import dev.pawl.sandbox.api.ExecutionLevel;
 import dev.pawl.sandbox.api.LoadLimitException;
 import java.lang.management.ManagementFactory;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class LoadLimitTest {
   private static final int INSTRUCTION_COUNT = 200_000;
 

@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Compares machine code with the interpreter, under fuel limits and slices that end anywhere.
  * {@link TierFuzzTest} does so for random modules.
  */
+@Tag("slow")
 class NativeCodeTest {
 
   private final GuestExecutor interpreter = new WasmRuntime().createExecutor();

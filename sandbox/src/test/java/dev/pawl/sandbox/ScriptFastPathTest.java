@@ -10,12 +10,14 @@ import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.Trap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Compares the current script engine with the second, which has none of its fast paths. {@code
  * -Dpawl.differential.scale=N} multiplies the seeds.
  */
+@Tag("slow")
 class ScriptFastPathTest {
   private static final long FUEL_LIMIT = 2_000_000_000;
 

@@ -32,10 +32,12 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the WebAssembly core test suite, if it is beside the repository. */
+@Tag("slow")
 class SpecSuiteTest {
   private static final Path SUITE_DIRECTORY = Path.of("../../shared/data/wasm-spec");
 

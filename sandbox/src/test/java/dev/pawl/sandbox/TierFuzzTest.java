@@ -11,6 +11,7 @@ import dev.pawl.sandbox.graph.CompilerBudget;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * interpreter. {@code -Dpawl.differential.scale=N} runs N times as many seeds, from {@code
  * -Dpawl.differential.seed}.
  */
+@Tag("slow")
 class TierFuzzTest {
   private static final int SEED_COUNT = 300 * Integer.getInteger("pawl.differential.scale", 1);
   private static final long FIRST_SEED = Long.getLong("pawl.differential.seed", 0);

@@ -12,11 +12,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flips one bit in the files of two groups. No more may be lost than that bit makes unusable. */
+@Tag("slow")
 class DamageTest {
   private static final int ENTRY_COUNT = 150;
   private static final int PAYLOAD_BYTES = 1000;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Whatever the verifier accepts must be safe to run; see {@link MutantRunner}. {@code
  * -Dpawl.differential.scale=N} runs N times as many seeds, from {@code -Dpawl.differential.seed}.
  */
+@Tag("slow")
 class MutantSafetyTest {
   private static final int SCALE = Integer.getInteger("pawl.differential.scale", 1);
   private static final int SEED_COUNT = 100 * SCALE;

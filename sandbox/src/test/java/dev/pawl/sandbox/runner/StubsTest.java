@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * The verifier assumes what the contract says of the stubs and of a function's entry, whatever
  * arguments the code passes.
  */
+@Tag("slow")
 class StubsTest {
   private static final int MEMORY_BYTES = GuestRuntime.MAX_MEMORY_BYTES;
   private static final int CASE_COUNT = 20_000;

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What proxies and minimal clients do on the socket. */
+@Tag("slow")
 class HttpWireTest extends HttpTestBase {
   @Test
   void headHasTheHeadersOfGetAndNoBody() throws Exception {
