@@ -5,8 +5,12 @@ import static dev.pawl.control.catalog.AuditLog.MAX_TENANT_ENTRY_COUNT;
 import static dev.pawl.control.catalog.AuditLog.MIN_TENANT_ENTRY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.control.audit.AuditCommands;
 import dev.pawl.control.catalog.Row.AuditRow;
-import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.CatalogRequest.AuditPage;
+import dev.pawl.protocol.CatalogRequest.ListAuditEntries;
+import dev.pawl.protocol.frames.RecordCodec;
+import dev.pawl.protocol.values.AuditEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,10 +47,26 @@ class AuditLogTest {
         .isEqualTo(FULL_ENTRY_COUNT + MIN_TENANT_ENTRY_COUNT + 20);
   }
 
+  @Test
+  void pagesHaveEachEntryOnce() {
+    appendEntries(0, 700);
+    appendEntries(1, 700);
+
+    AuditPage first = AuditCommands.listEntries(catalog, 0, new ListAuditEntries(null, 0, 0));
+    var next = new ListAuditEntries(null, first.lastTenantId(), first.entries().getLast().number());
+    AuditPage second = AuditCommands.listEntries(catalog, 0, next);
+
+    assertThat(first.hasMore()).isTrue();
+    assertThat(second.hasMore()).isFalse();
+    assertThat(second.entries()).map(AuditEntry::number).hasSize(400).startsWith(301L);
+  }
+
   private void appendEntries(int tenantId, int count) {
+    var change = new AuditEntry.Change(AuditEntry.Actor.OPERATOR, "", "", "", AuditEntry.APPLIED);
+    byte[] encoded = RecordCodec.encode(AuditEntry.Change.class, change);
     Transaction transaction = new Transaction(catalog);
     for (int index = 0; index < count; index++) {
-      AuditLog.appendEntry(transaction, tenantId, 0, 0, Bytes.EMPTY);
+      AuditLog.appendEntry(transaction, tenantId, 0, 0, encoded);
     }
     catalog = transaction.getCatalog();
   }

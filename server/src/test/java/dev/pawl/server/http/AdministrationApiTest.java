@@ -16,6 +16,7 @@ import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -49,6 +50,30 @@ class AdministrationApiTest extends HttpTestBase {
     assertThat(quotas.get("timer_count").asLong()).isEqualTo(7);
     assertThat(quotas.get("source_count").asLong()).isEqualTo(8);
     assertThat(quotas.get("state_bytes").asLong()).isEqualTo(Quotas.DEFAULT.stateBytes());
+  }
+
+  @Test
+  void streamTokenIsConfinedAndItsChangesAreAuditedUnderItsName() throws Exception {
+    Caller admin = createTenant("audited");
+    Caller tenant = admin.withPrefix("/v1/tenants/audited");
+    List<Caller> callers = new ArrayList<>();
+    for (String stream : List.of("gps", "other")) {
+      String token =
+          tenant.callSuccessfully("POST", "/tokens?role=admin&name=alice&stream=" + stream, "");
+      callers.add(new Caller(1, JSON.readTree(token).get("secret").asText(), admin.prefix()));
+    }
+
+    callers.getFirst().callSuccessfully("POST", "/messages", MESSAGE);
+    callers.getFirst().callSuccessfully("DELETE", "/keys/k", "");
+    assertProblem(callers.getLast().call("POST", "/messages", MESSAGE), 403, "PERMISSION_DENIED");
+    assertProblem(callers.getLast().call("DELETE", "/keys/k", ""), 403, "PERMISSION_DENIED");
+
+    JsonNode entries = tenant.getJson("/audit").get("entries");
+    JsonNode erasure = entries.get(entries.size() - 1);
+    assertThat(erasure.get("token_name").asText()).isEqualTo("alice");
+    assertThat(erasure.get("detail").asText())
+        .isEqualTo("key hash " + admin.getJson("/keys/k/hash").get("key_hash").asText());
+    assertProblem(tenant.call("GET", "/audit?page_token=x", ""), 400, "INVALID_ARGUMENT");
   }
 
   @Test
