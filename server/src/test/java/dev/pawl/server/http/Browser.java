@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -76,17 +77,19 @@ final class Browser implements AutoCloseable {
     return driver.findElement(By.cssSelector(selector + ":not([hidden], [hidden] *)"));
   }
 
-  /** Presses the mouse button on the element that matches now, and keeps it down. */
+  /** Presses the mouse button on a matching element that updates may replace, and keeps it down. */
   void pressMouse(String selector) {
-    List<?> center =
-        (List<?>)
-            evaluate(
-                "(box => [box.x + box.width / 2, box.y + box.height / 2].map(Math.round))(document.querySelector(arguments[0]).getBoundingClientRect())",
-                selector);
-    new Actions(driver)
-        .moveToLocation(((Number) center.get(0)).intValue(), ((Number) center.get(1)).intValue())
-        .clickAndHold()
-        .perform();
+    while (true) {
+      try {
+        new Actions(driver).clickAndHold(findElement(selector)).perform();
+        if (!getText(selector + ":active").isEmpty()) {
+          return;
+        }
+      } catch (StaleElementReferenceException _) {
+        // An update came before the press.
+      }
+      new Actions(driver).moveToLocation(0, 0).release().perform();
+    }
   }
 
   void releaseMouse() {
