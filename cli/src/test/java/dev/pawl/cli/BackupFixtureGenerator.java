@@ -36,6 +36,19 @@ class BackupFixtureGenerator extends ClientCommandsTestBase {
     run("module", "config", "set", counter, writeFile("config", "10").toString()).assertSuccess();
     sendCsv(0, 74).assertSuccess();
     sendPayloads("trapped", "!first", "second");
+    String script =
+        writeFile("echo.js", "export const onMessage = (m, c) => c.emit(m.text());").toString();
+    run("module", "deploy", "fixture/narrow/echo", script, "--slices", "1").assertSuccess();
+    String message = writeFile("narrow.jsonl", "{\"key\": \"a\", \"payload\": \"b\"}").toString();
+    run("send", "fixture/narrow", "--file", message).assertSuccess();
+    run(
+            "subscription",
+            "create",
+            "fixture/narrow",
+            "alerts",
+            "--webhook",
+            "https://alerts.invalid/")
+        .assertSuccess();
     String token =
         run("token", "create", "fixture", "--role", "read", "--json")
             .parseColumn("token")

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores what {@link BackupFixtureGenerator} wrote. The fixtures are never regenerated. */
 @Tag("slow")
@@ -20,8 +20,12 @@ class BackupFixtureTest extends ClientCommandsTestBase {
   private static final int VERSION_OFFSET = 8 + 64;
 
   @ParameterizedTest
-  @ValueSource(strings = {"backup-format-2.zip", "backup-release-0.2.0.zip"})
-  void restoresFormat2(String archive) throws Exception {
+  @CsvSource({
+    "backup-format-2.zip, 2",
+    "backup-release-0.2.0.zip, 2",
+    "backup-release-0.3.0.zip, 3"
+  })
+  void restoresEverythingThatWasSaved(String archive, int formatVersion) throws Exception {
     String token;
     try (FileSystem zip =
             FileSystems.newFileSystem(Path.of(getClass().getResource(archive).toURI()));
@@ -32,7 +36,7 @@ class BackupFixtureTest extends ClientCommandsTestBase {
       }
     }
     Path manifest = directory.resolve("backups/manifests").toFile().listFiles()[0].toPath();
-    assertThat(Bytes.getInt(Files.readAllBytes(manifest), VERSION_OFFSET)).isEqualTo(2);
+    assertThat(Bytes.getInt(Files.readAllBytes(manifest), VERSION_OFFSET)).isEqualTo(formatVersion);
     stream = "fixture/gps";
     module = "fixture/gps/appender";
 
@@ -47,6 +51,14 @@ class BackupFixtureTest extends ClientCommandsTestBase {
     assertThat(run("outputs", stream, "--json").parseRows()).hasSize(75);
     assertThat(run("dead-letter", "list", stream, "--json").parseColumn("key"))
         .containsExactly("trapped");
+
+    if (formatVersion >= 3) {
+      assertThat(run("subscription", "list", "fixture/narrow", "--json").parseRows().toString())
+          .contains("https://alerts.invalid/");
+      assertThat(run("stream", "slices", "fixture/narrow", "--json").parseRows()).hasSize(1);
+      assertThat(run("outputs", "fixture/narrow", "--json").parseColumn("key"))
+          .containsExactly("a");
+    }
 
     module = "fixture/gps/counter";
     JsonNode instance = run("instance", "get", module, "bus-0", "--json").parseRecord();

@@ -117,7 +117,10 @@ class FormatFixtureGenerator {
     int streamId = client.findStream(TENANT, STREAM).id();
     admin.createSubscription(streamId, SUBSCRIPTION, false);
 
+    SlicesFixture.createStream(admin);
+
     sendMessages(client, streamId, FLUSHED);
+    SlicesFixture.sendMessages(client, 0);
     ConsumerOptions options =
         ConsumerOptions.of(streamId).withSubscription(SUBSCRIPTION).withStopAtEnd(true);
     try (OutputConsumer consumer = client.createConsumer(options)) {
@@ -131,6 +134,7 @@ class FormatFixtureGenerator {
     deployVersion(admin, 2);
     sendMessages(client, streamId, LOGGED);
     sendScriptMessages(client);
+    SlicesFixture.sendMessages(client, 1);
   }
 
   private static void sendScriptMessages(PawlClient client) {

@@ -84,15 +84,17 @@ class FormatFixtureTest {
 
   @ParameterizedTest
   @CsvSource({
-    "format-1.zip, 1, false, false",
-    "format-1.zip, 1, false, true",
-    "format-2.zip, 2, false, false",
-    "cluster-version-3.zip, 2, true, false",
-    "release-0.2.0.zip, 2, true, false",
-    "release-0.2.0.zip, 2, true, true"
+    "format-1.zip, 1, 1, false",
+    "format-1.zip, 1, 1, true",
+    "format-2.zip, 2, 2, false",
+    "cluster-version-3.zip, 2, 3, false",
+    "release-0.2.0.zip, 2, 3, false",
+    "release-0.2.0.zip, 2, 3, true",
+    "release-0.3.0.zip, 2, 5, false"
   })
   void readsEverythingThatWasStored(
-      String archive, int formatVersion, boolean hasScript, boolean isUpgraded) throws IOException {
+      String archive, int formatVersion, int clusterVersion, boolean isUpgraded)
+      throws IOException {
     FormatFixture.extractArchive(archive, directory);
     checkOnlyFirstPhaseIsFlushed();
     if (isUpgraded) {
@@ -109,8 +111,11 @@ class FormatFixtureTest {
       checkInstances();
       checkOutputs();
       checkDeadLetters(formatVersion);
-      if (hasScript) {
-        checkScriptInstances();
+      if (clusterVersion >= 3) {
+        checkScriptInstances(clusterVersion == 3 ? 3 : 4);
+      }
+      if (clusterVersion >= 5) {
+        SlicesFixture.checkStream(client);
       }
       checkTimersFire(node);
       checkModuleVersions();
@@ -208,8 +213,9 @@ class FormatFixtureTest {
     assertThat(statesByKey).isEqualTo(STATES_BY_KEY);
   }
 
-  private void checkScriptInstances() {
-    assertThat(admin.describeStream(OTHER_TENANT, STREAM).getRequiredClusterVersion()).isEqualTo(3);
+  private void checkScriptInstances(int requiredClusterVersion) {
+    assertThat(admin.describeStream(OTHER_TENANT, STREAM).getRequiredClusterVersion())
+        .isEqualTo(requiredClusterVersion);
     assertThat(admin.getInstance(OTHER_TENANT, STREAM, SCRIPT_MODULE, EMPTY_KEY).state()).isEmpty();
     FormatFixture.sendToScript(client, SHARED_KEY, "+second");
     Replay replay = admin.replayInstance(OTHER_TENANT, STREAM, SCRIPT_MODULE, SHARED_KEY);
