@@ -23,7 +23,7 @@ import bridge
 import paho.mqtt.publish
 import rejected
 from spool import Spool
-from test_webhook import start_server
+from test_examples import start_server
 
 TENANTS = ("acme", "globex", "slow")
 

@@ -1,32 +1,24 @@
-"""Tests the webhook on a local server: python3 -m unittest discover examples/mqtt."""
+"""Tests the signed webhook on a local server: python3 -m unittest discover examples/mqtt."""
 
 import base64
 import contextlib
 import http.client
 import io
 import json
-import threading
 import time
 import unittest
-from http.server import ThreadingHTTPServer
 
-import webhook
+import signed_webhook
+from test_examples import start_server
 
 SECRET = "whsec_" + base64.b64encode(bytes(32)).decode()
 OTHER_SECRET = "whsec_" + base64.b64encode(b"1" * 32).decode()
 
 
-def start_server(test, handler):
-    server = test.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), handler))
-    threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
-    test.addCleanup(server.shutdown)
-    return server, f"http://127.0.0.1:{server.server_port}"
-
-
 class WebhookTest(unittest.TestCase):
     def setUp(self):
-        webhook.secrets_by_tenant["acme"] = SECRET
-        self.server, _ = start_server(self, webhook.AlertHandler)
+        signed_webhook.secrets_by_tenant["acme"] = SECRET
+        self.server, _ = start_server(self, signed_webhook.AlertHandler)
         self.output = self.enterContext(contextlib.redirect_stdout(io.StringIO()))
 
     def post_alert(self, alert_id, secret, age_seconds=0):
@@ -35,7 +27,7 @@ class WebhookTest(unittest.TestCase):
         headers = {
             "webhook-id": alert_id,
             "webhook-timestamp": timestamp,
-            "webhook-signature": webhook.compute_signature(secret, alert_id, timestamp, body),
+            "webhook-signature": signed_webhook.compute_signature(secret, alert_id, timestamp, body),
         }
         with contextlib.closing(http.client.HTTPConnection(*self.server.server_address)) as client:
             client.request("POST", "/acme", body, headers)
