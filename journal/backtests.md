@@ -31,8 +31,9 @@ The rule is a script of 20,000 fuel per message. Every finding and state equalle
 |---|---|---|---|---|
 | 1 | 9.0 | 7.2 | 31.1 | 36; the load ended before the rebuild |
 | 2 | 10.2 | 7.9 | 37.4 | 48 |
+| 3 | 16.5 | 12.2 | 38.7 | **51**, in one window of six, over the limit of 50, as was 1 of 136 tenants; the load ended before the rebuild |
 
-A rebuild is slower because it runs on the interpreter, like a replay. The inputs were a minute old. A longer time, a busier partition or more batches cost more reading, which was not measured.
+Run 1 was built one change earlier than the others. There was no run without a backtest, so its share of those latencies is unknown. A rebuild is slower because it runs on the interpreter, like a replay. The inputs were a minute old. A longer time, a busier partition or more batches cost more reading, which was not measured.
 
 On four nodes under load, backtests ran back to back through three kills, the removal of a node and a wiped disk. The deployed file had no finding, and a silent one repeated none.
 
