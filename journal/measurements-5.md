@@ -62,7 +62,7 @@ The saving exceeds the three copies of an input, probably because a lightly load
 
 ## The other paths
 
-[The manual's table](../docs/performance.md#other-paths) is of `3b087e13`. Its loads came from a harness outside the repository, since 0.2.0's `pawl bench` lacks most of them. Offered 10,000 reads/s, 0.2.0 answered 8,000, so the table has 4,500.
+[The manual's table](../docs/performance.md#other-paths) is of `3b087e13`. Its loads came from a harness outside the repository, since 0.2.0's `pawl bench` lacks most of them. Offered 10,000 reads/s, 0.2.0 answered 8,000, so the table has 4,500. A second round of 0.3.0 was stopped and discarded, because other work had taken its CPUs.
 
 Profiles of the rows that miss their target are flat, and nothing was changed for them:
 
