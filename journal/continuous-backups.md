@@ -20,3 +20,4 @@ A skipped partition counts as a reuse of its packs. Otherwise a partition that g
 The nodes export the age, not the follower, so that the figure keeps rising when the follower is dead.
 
 The figures are in [the guide](../docs/backups.md#speed).
+Under that workload every partition changes, so the gain of skipping is not in them. Neither it, nor that of unread packs, nor that of giving `pawl backup` the optimizing compiler, was measured by itself.

@@ -15,7 +15,9 @@ The only way to a tenant's endpoint was the example worker, which read one subsc
 | Which HTTP client? | Apache HttpClient, whose resolver is pluggable, so the guard's answer is the address that gets the connection | The JDK's resolves by itself, so a name could change its address after the check |
 | Redirects | A failure | Following them needs the guard again, and changes where signed data goes |
 
-These were decided by reading, and only the chosen design was built.
+These were decided by reading, and only the chosen design was built. Its figures are in [the guide](../docs/webhooks.md#speed).
+
+The first benchmark started the connector before the load, and showed a p99 of 69 ms from the first second. That was too kind: a restart happens under load, and the first 5 s then have a p99 of 1.1 to 3.6 s, which misses the target of 250 ms. The likely cause is a cold JVM that opens thousands of connections for the backlog of its own start. It was not profiled, and no remedy was tried.
 
 Two traps were avoided. The HTTP client's default of five connections for a host would let one hanging tenant block all that share a provider. And a name lookup is a native call, which blocks a virtual thread's carrier, so lookups run on platform threads.
 
