@@ -55,6 +55,48 @@ The worst three move states and outputs of 64 KiB. But no abuse explains 500 ms,
 The likely cause is the sum: the scheduler shares fuel, while `IntakeQueue`, the log and the collector serve all tenants in the order of arrival, and `CheckpointThrottle` acts only once a partition is congested.
 That is inferred, since no histogram is per tenant. Intake by tenant, and a throttle that aims at a latency, would be a redesign, so nothing was changed.
 
+### The honest tenant's own stages
+
+The figures above are of all tenants' batches. In a temporary build, the nodes logged each honest batch's times, and the client each message's, on one clock. Three nodes of two cores and 1 GiB shared eight CPUs with the 100 hostile clients.
+Other work loaded the machine's other CPUs (load average 60 to 140) and its disk. These are single runs, to find causes. This one is of the second 25 s, with a p50 of 65 ms and a p99 of 376 ms, against 12.5 ms alone.
+
+| Mean, in ms | Total | Until the node has read it | Intake queue and callback | Commit | Until the client has the answer |
+|---|---|---|---|---|---|
+| The middle fifth | 65 | 7 | 13 | 41 | 4 |
+| The slowest 2% | 386 | 46 | 197 | 127 | 15 |
+
+No pool ever paused its connection. **The message waits for loops that are never idle:** by `schedstat` and the safepoint log, a node's partition loop ran for 39% of the time, was runnable without a CPU for 35%, and the node was at a safepoint for 23%.
+A commit needs three turns of such loops, on two nodes. The I/O threads and the WAL's writer waited for a CPU three and five times as long as they ran. The hostile clients took 1.5 of the CPUs, and C2 still 1.1.
+
+| Change, with the second half of a run of 30 s | p50 | p99 | Mean time in the node |
+|---|---|---|---|
+| None | 74, 122 | 627, 532 | 56, 131 |
+| `CheckpointThrottle` always at its strongest | 66 | 301 | 48 |
+| Compilers, merges, HTTP threads and the hostile clients at a nice value of 15 | 62 | 410 | 57 |
+| Only the abuses of messages, by 60 tenants | 45 | 142 | 47 |
+| Only those of connections, calls and deploys, by 40 tenants | 59 | 566 | 37 |
+| All abuses, by 10 tenants | 10 | 89 | 14 |
+
+The limit would be 10 to 40 ms in these runs. The throttle lowered the WAL's bytes by under a fifth, since one message may overshoot by megabytes. In the first 15 s, while the code is cold, loops also stall, and hand their partitions over, which gives p99s of 1 to 2.5 s.
+
+**Why nothing was changed.** The hostile tenants send whenever they have an answer, so they take whatever CPU an optimization frees. Ordering the intake by tenant could remove at most the 197 ms, and leaves the commit. One collection of 10 to 25 ms already exceeds the limit,
+so under 1% of the messages may meet one, on any of two nodes. That needs nodes that stay mostly idle: an admission control over bytes, calls, connections and deploys, which aims at about 10 ms. The [intake tick](intake-tick.md) aims at 34 ms, on purpose, for throughput.
+So the target conflicts with the main benchmark unless tenants can be given priorities or loops of their own. X6 stays open.
+
+### Long soaks, and a full volume
+
+`pawl verify soak --tenants 100 --memory-mib 1536 --seed 3`, so with the native tier, on a tmpfs of 4 GiB. Other work shared its eight CPUs. Neither run had a violation other than the latency.
+
+| Duration | Load average of the 32 CPUs | p99 alone, ms | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 10 minutes | 80 to 184 | 9.1 | 2,291 | 22,714 |
+| 5 minutes | 34 to 164 | 3.5 | 2,494 | 39,551 |
+
+A third run printed every 5 s. Its p50 was 0.17 to 0.55 s for 90 s, and then 3.4 s, with a p99 of 53 s, at about the time when the volume passed 3.4 GiB. So most of these figures probably come from the nearly full volume. What waits there was not traced.
+
+An earlier attempt was killed for memory after four minutes, when ZGC had let the clients' heap grow to 25 GB. It is now at most 3 GiB, of which up to 1.6 were in use after a collection. That caused allocation stalls of up to 0.46 s, in 11 of 400 seconds,
+so the clients need more heap, or processes of their own, before a run can show a p99 of 20 ms.
+
 ## Event streams
 
 A copy of `availability/08` opened 10,000 streams of 30 tenants within 3 s, on 240 partitions. Each node had `core-count=2` and two CPUs of its own, and the clients two more. The figure is the other tenant's longest wait in the next 23 s, which include the closing.
@@ -91,6 +133,19 @@ uses no turn, or clients with short timeouts would keep the queue full. An idle 
 What remains falls mostly in the first three seconds, while the connections are accepted, and was not traced.
 
 **Tests.** Each test of `StartPacerTest` failed with its planted bug: a rate that ignores the cores, no lock per tenant, and no check of the connection. `PacedStartsTest` fails if the endpoint omits the pacer.
+
+### Priorities during the starts
+
+Four nodes of 2,560 MiB had two CPUs each, which the clients shared, on a machine with a load average of 40 to 220. The longest stall is at 0.2 to 1.6 s, while the code is cold. Young collections took at most 23 ms. The pinned loop ran for a fifth of the first 4 s, and waited for its CPU for a third,
+beside the HTTP port's threads and the JIT compilers.
+
+| Option | Longest stall of a Java producer, s | Of an HTTP sender | Verdict |
+|---|---|---|---|
+| None | 0.15, 0.17, 0.37, 0.12, 0.12, 0.34, 0.30, 0.34 | 0.23 | Met in half of the runs |
+| An I/O thread of its own for the HTTP port | 0.20, 0.15 | | No gain beside the 0.15 and 0.17 with which it alternated |
+| `CpuPlan` lowers the priority of the HTTP port's threads and of C1 | 0.18, 0.13, 0.17, 0.16 | 0.31 | Not chosen: it moves the wait to tenants that send over HTTP |
+
+The last option alternated with the last three runs of the first. The HTTP sender was in one run of each, so that cost is uncertain.
 
 ## `availability/08`
 

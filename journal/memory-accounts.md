@@ -106,5 +106,11 @@ What that leaves is the pinned memory, and the pools of modules, marks and HTTP 
 
 All are MiB. The documented minimum fell from 1,024 + 768 × `loop-count` to 320 × `loop-count`. The price is that a node below the old minimum has less pinned memory than the half of its heap that it was allowed while it was overcommitted.
 
+**The minimum only keeps a node running.** With 100 hostile tenants for 40 s on 240 partitions, nodes of 640 MiB stayed within their accounts and none exited, but their 100 MiB of pinned memory filled, and the honest tenant was refused too.
+New tables of streams have since had to leave room for all HTTP connections. At 1,152 MiB, which is what the sizing rule gives for 240 replicas, the same soak applied every honest message, through a pause and a restart.
+A weakness remains: a partition refuses tenants by their share of its data, so a hundred equal ones are refused only when the memory is 99.9% full, just before all are.
+
+A planted queue of client frames left 93 to 287 MiB uncharged in three loads, and `MANY_CONFIGURATIONS` without its fix 82 MiB, against the margin of 48.
+
 **256 MiB does not fit.** Its heap has 170 MiB. Two guests' memories (48), the largest client request at each stage (96) and the longest replay (40) are limits that programs and recorded history rely on, and they alone exceed it.
 Release 0.2.0 documents that size, so such a node still starts, and heap-division stays open for it.
