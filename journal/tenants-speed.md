@@ -88,3 +88,27 @@ At 8,000/s on 12 busy cores, the windows after a restart then had a p99 of 64, 3
 | Rust, never profiled | | 157 (172) | 27 (46) | 5.8 | 1.3% |
 
 The Rust modules ran only 1,750 callbacks each. Their 16 to 22 fallbacks are those before a further compilation, so the share falls as a module keeps running.
+
+## Results on 32 cores
+
+Build 69aa345e with default settings, on one AMD EPYC VM. [The manual](../docs/performance.md#scripts) has the figures, and all runs were verified. They did not alternate with 0.2.0, for lack of time, and no rate above 110,000/s was tried.
+
+```sh
+pawl bench --workload tenants --tenants 3000 --keys 300000 --duration 10s --warm-up 1s --trial-rates 30000,50000,70000,80000,90000 --rate 110000
+pawl bench --workload tenants --tenants 3000 --keys 300000 --duration 10m --warm-up 45s --rate 80000
+bin/compare-workerd --rounds 1 --keys 8000 --pawl-rate 70000 --warm-up 25s --duration 15s
+pawl bench --workload json --keys 500000 --duration 10s --warm-up 1s --trial-rates 300000,600000,800000 --rate 1000000    # and script
+```
+
+The seeds of `tenants` were 270571071923210, 130828343187220, 279949707584865 and 247532442399482. Those runs waited for the host's CPUs for 26, 8, 5 and 225 s.
+
+- At 110,000/s the p99 fell from 65 to 80 ms to 41 to 43 ms, and the CPU time from 184 to 193 µs to 167 to 182 µs. The earlier figures are from another VM. **The CPU time is still twice the floor.**
+- Three trials at 80,000 and 90,000/s missed a limit with a p99 under 50 ms. A trial does not print which; a single tenant's p99 is likely, since the tick shortens only once batches are late.
+- The slowest window of the long run had a commit p99 of 164 ms, with no steal time and a sync p99 of 7 ms. Its cause was not found.
+- **`json` was worse than before:** 22 to 23 µs against 18 to 21, and outside the limits at every rate. Its last window had slow syncs and steal time. One run cannot tell those from a regression, such as one from compiling whole functions sooner.
+- At 800,000/s, `json` and `script` had a p99 of 560 and 863 ms.
+
+## Fuzzing
+
+The generator and the comparison of `TierFuzzTest` ran 104.7 million cases with the fused instructions, in nine ranges of seeds from each of 1,000,000 to 9,000,000. Half used whole modules, and half the profiled words.
+No result, trap or fuel differed. Two modules exceeded the compiler's limits.
