@@ -114,3 +114,8 @@ A planted queue of client frames left 93 to 287 MiB uncharged in three loads, an
 
 **256 MiB does not fit.** Its heap has 170 MiB. Two guests' memories (48), the largest client request at each stage (96) and the longest replay (40) are limits that programs and recorded history rely on, and they alone exceed it.
 Release 0.2.0 documents that size, so such a node still starts, and heap-division stays open for it.
+
+## Tests whose setup changed
+
+A model's review of the new budgets noted that `SoakTest` now gives ten cores 3,200 MiB, the new minimum, so the run at 1,024 MiB that showed the uncharged heap was not repeated. `MemoryBoundsTest` has more headroom, and its other tenant shrinks a state instead of sending a first message.
+`HeapPlanTest` no longer checks that instances keep some memory while modules, marks and outboxes are all full.

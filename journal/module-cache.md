@@ -27,7 +27,7 @@ instead of 1,129 in `ModuleLoadingTest.aDeployedModuleIsChargedWhenItsDeployIsAn
 
 A node loads the modules of all streams that it hosts in advance, until the cache is full. With 30,000 tenants of `tenants` on three nodes of 8,000 MiB, the cache of 1.2 GB filled in the order of the deploys, so two thirds of it went to streams
 that other nodes lead. The first messages then waited for loads of about 15 ms each, and timed out. Now a stream whose preferred leader is this node goes to the front of the queue, and its module replaces those that only a failover would need.
-Its own gain on a cluster was not measured. The preference is read when a stream's row or hosts change, so it can be outdated after a mere change of leaders.
+Its own gain on a cluster was not measured. The preference is read when a stream's row or hosts change, so it can be outdated after a mere change of leaders. A review found a second gap: where other resident data leaves the cache less than its capacity, no standby module makes room.
 
 The same run showed that `TenantExecutor` starved a tenant's second module for as long as new tenants kept arriving: each started at the virtual time, which only a queue with used time advanced. Now every task advances it by an equal share.
 

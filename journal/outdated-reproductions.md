@@ -1,7 +1,7 @@
 # Reproductions that release 0.3.0 outdates
 
 Eighteen of the reproduction scripts that were written against 0.2.0 stop in their setup or expect an answer that 0.3.0 deliberately changes. [The patch](outdated-reproductions.patch) turns them into copies that are as strict; apply it with `patch -p1` to a copy of their directory.
-A model that wrote none of the copies reviewed them, except for the later `storage/05`. It found that `engine/09` had dropped the original request, which is back.
+Models that wrote none of the copies reviewed them. They found that `engine/09` had dropped the original request, and that the restart in `storage/05` could hide an exit. Both are corrected.
 
 | Scripts | What changed in Pawl | The copy |
 |---|---|---|
@@ -9,7 +9,7 @@ A model that wrote none of the copies reviewed them, except for the later `stora
 | `engine/05` | Its argument is the layout, not a version | Requires exactly 1, and the converted state |
 | `engine/14` | A binary that cannot convert an idle instance is refused | Requires that refusal, and that the conversion sees the new configuration |
 | `user/13` | The same | Migrates first |
-| `engine/09` | A generation alone does not identify a state | Requires 409 for the etag and for the state's hash, and 400 for the generation alone |
+| `engine/09` | A generation alone does not identify a state | Puts with the etag instead, and requires 409 for the state's hash, and 400 for the generation alone |
 | `tenant/04`; `leads/06`, `12` | `outputs` into a pipe needs `--commit-on-read` | Passes it |
 | `leads/08` | Restored tokens are [suspended](restore-ledger.md) | Requires that none works before `token resume --all`, and then only the unrevoked one |
 | `core/03` | The pipeline is [held](held-pipelines.md) | Requires the hold, a third stream that serves, and the original counts after a restore |

@@ -29,3 +29,7 @@ That wait is deliberate, and is part of D4, but the list of exceptions lacked it
 ## With blobs and slices
 
 Build ebce30a9 had no violation in 500 default seeds from 9100001, 2,000 from 9600001, 200 `--data-loss` from 9200001, 150 `--pipeline` from 9300001, 150 `--backup` from 9400001 and 80 `--rollout` from 9500001.
+
+## The final code of 0.3.0
+
+Build 8a654691 had no violation in 5,000 default seeds from 12000000, 1,500 `--data-loss` from 13000000, 1,500 `--backup` from 13100000, 1,500 `--pipeline` from 13200000 and 1,250 `--rollout` from 13300000. The goal was 20,000, and 3,000 in each other mode.
