@@ -14,12 +14,15 @@ import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.StepDetails;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks verbose replays, the search for an output's callback, and the logs of dead letters. */
 class OutputReplayTest {
@@ -75,6 +78,31 @@ class OutputReplayTest {
     assertThat(listOutputs(2))
         .isNotEmpty()
         .allMatch(it -> fixture.getError(createRequest(it.sequence())) == ErrorCode.NOT_FOUND);
+  }
+
+  /** All callbacks have one time, so each replay also applies the checkpoints before its own. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, -10})
+  void showsTheStatesAroundCallbacksThatOverwriteTheWholeState(int growthBytes) {
+    fixture.send(1, "k", "append initial");
+    fixture.advanceMillis(10);
+    List<String> states = new ArrayList<>(List.of("initial"));
+    for (int step = 0; step < 4; step++) {
+      String state = Character.toString('a' + step).repeat(2_000 + step * growthBytes);
+      fixture.send(1, "k", "hash; size %d; write 0 %s".formatted(state.length(), state));
+      states.add(state);
+    }
+
+    List<Replay> replays =
+        listOutputs(1).stream().map(it -> fixture.call(createRequest(it.sequence()))).toList();
+
+    assertThat(replays)
+        .map(it -> new String(it.origin().previousState(), UTF_8))
+        .isEqualTo(states.subList(0, 4));
+    assertThat(replays)
+        .map(it -> new String(it.storedState(), UTF_8))
+        .isEqualTo(states.subList(1, 5));
+    assertThat(replays).allMatch(Replay::isMatch);
   }
 
   @Test

@@ -63,6 +63,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   private final Set<RefusalScope> reportedScopes = new LinkedHashSet<>();
   Predicate<byte[]> isForwardFrameLost = _ -> false;
   private final Supplier<EngineConfig> configFactory;
+  Runnable sliceListener = () -> {};
   QueryEvaluator queryEvaluator;
   Principal principal = Principal.OPERATOR;
   long epochMillis = 1_800_000_000_000L;
@@ -154,7 +155,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   }
 
   private Engine createEngine() {
-    ScriptedGuests guests = new ScriptedGuests();
+    ScriptedGuests guests = new ScriptedGuests(() -> sliceListener.run());
     Engine created =
         new Engine(
             configFactory.get(),

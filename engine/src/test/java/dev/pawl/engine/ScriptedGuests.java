@@ -37,6 +37,9 @@ final class ScriptedGuests
   /** Deletes its instance, and emits {@code expired}. */
   static final int ALERTING_EXPIRY_TIMER_ID = 9_999;
 
+  /** Sets itself again for the next millisecond, and emits 60,000 bytes. */
+  static final int FLOODING_TIMER_ID = 9_998;
+
   private record Module(String upgradeScript, StateVersions layouts) implements GuestModule {
     Module(String upgradeScript) {
       this(upgradeScript, null);
@@ -54,9 +57,15 @@ final class ScriptedGuests
   }
 
   private final Map<Long, Module> candidatesById = new HashMap<>();
+  private final Runnable sliceListener;
   private long requiredFuel;
   private long fuelUsed;
   private Trap lastTrap;
+
+  /** {@code sliceListener} runs in each slice of each callback. */
+  ScriptedGuests(Runnable sliceListener) {
+    this.sliceListener = sliceListener;
+  }
 
   @Override
   public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config) {
@@ -93,7 +102,7 @@ final class ScriptedGuests
 
   @Override
   public GuestExecutor createExecutor() {
-    return new ScriptedGuests();
+    return new ScriptedGuests(sliceListener);
   }
 
   @Override
@@ -121,6 +130,7 @@ final class ScriptedGuests
 
   @Override
   public boolean resume(long sliceFuel) {
+    sliceListener.run();
     fuelUsed = Math.min(requiredFuel, fuelUsed + sliceFuel);
     return fuelUsed == requiredFuel;
   }
@@ -162,6 +172,7 @@ final class ScriptedGuests
     return switch (id) {
       case EXPIRING_TIMER_ID -> "size 0";
       case ALERTING_EXPIRY_TIMER_ID -> "size 0; emit expired";
+      case FLOODING_TIMER_ID -> "timer " + id + " 0; zeros 60000";
       case 100 -> "append T; emit T";
       case 199 -> "timer 100 1000";
       case 101 -> "timer 101 0";

@@ -78,8 +78,10 @@ final class BacktestBatch {
       return progress == Task.Progress.DONE ? Task.Progress.YIELDED : progress;
     } else if (copiesByKey.isEmpty()) {
       return Task.Progress.DONE;
-    } else if (activeCopy == null && !hasReadAllEvents) {
-      truncateToLimit();
+    }
+    // One event can make any number of timers due, so the limit is checked before each callback.
+    truncateToLimit();
+    if (activeCopy == null && !hasReadAllEvents) {
       HistoryEvent event = requireNonNull(history).pollEvent();
       if (event == null) {
         hasReadAllEvents = !history.isWaiting();
@@ -199,6 +201,9 @@ final class BacktestBatch {
     copiesByKey.remove(copy.getKey());
     requireNonNull(history).discardKey(copy.getKey());
     sizeBytes -= copy.getSizeBytes();
+    if (copy.equals(activeCopy)) {
+      activeCopy = null;
+    }
   }
 
   /** A key that is still being loaded does not count, since its rewind sees every erasure. */

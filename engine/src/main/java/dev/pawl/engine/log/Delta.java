@@ -128,16 +128,25 @@ public final class Delta {
     return reader.readCount() % 2 == 1;
   }
 
-  /** Reads a delta, and returns the version that follows {@code older}. */
+  /** Reads a delta of any encoding, and returns the version that follows {@code older}. */
   public static byte[] redo(WireReader reader, byte[] older) {
+    if (FullState.isNext(reader)) {
+      return FullState.read(reader).toByteArray();
+    }
     return EditDelta.isNext(reader)
         ? EditDelta.redo(reader, older)
         : convert(reader, older, readNewSize(reader, older.length));
   }
 
-  /** Reads a delta, and returns the version that precedes {@code newer}. */
+  /**
+   * Reads a delta, and returns the version that precedes {@code newer}. It throws for a {@link
+   * FullState}, which does not contain that version.
+   */
   public static byte[] undo(WireReader reader, byte[] newer) {
-    if (EditDelta.isNext(reader)) {
+    if (FullState.isNext(reader)) {
+      throw new IllegalStateException(
+          "a full state of " + newer.length + " bytes cannot be undone");
+    } else if (EditDelta.isNext(reader)) {
       return EditDelta.undo(reader, newer);
     }
     int head = reader.readCount();
