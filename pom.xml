@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.pawl</groupId>
   <artifactId>pawl</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Pawl</name>
   <description>A stream processor for sandboxed, durable, per-key modules</description>

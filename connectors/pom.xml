@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.pawl</groupId>
     <artifactId>pawl</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>pawl-connectors</artifactId>
   <description>Kafka source and sink, and delivery to webhooks</description>

@@ -43,7 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code pawl} command. It exits with 0 on success, 1 on failure and 2 on a usage error. */
 @Command(
     name = "pawl",
-    version = "pawl 0.3.0",
+    version = "pawl 0.4.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpWidth = 100,

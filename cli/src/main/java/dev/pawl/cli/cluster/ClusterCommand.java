@@ -136,8 +136,8 @@ public final class ClusterCommand {
   @Command(
       name = "upgrade",
       description = {
-        "Raises the cluster version to the latest, which refuses clients and commands of earlier releases.",
-        "Every node must run this release. It cannot be undone."
+        "Raises the cluster version past 4, which refuses clients and commands of releases before 0.3.0.",
+        "Every node must run 0.3.0 or later. It cannot be undone."
       })
   void upgradeCluster(
       @Option(

@@ -114,7 +114,7 @@ final class StatusReport {
             .filter(member -> member.maxClusterVersion() <= version)
             .map(member -> member.spec().id())
             .toList();
-    if (awaitedIds.isEmpty() && version >= ClusterFeature.LAST_AUTOMATIC_VERSION) {
+    if (awaitedIds.isEmpty() && version == ClusterFeature.LAST_AUTOMATIC_VERSION) {
       return Optional.of(
           "The cluster has version %d. Once every client has this release, run 'pawl cluster upgrade'."
               .formatted(version));

@@ -218,10 +218,13 @@ public final class Controller {
     int version =
         catalog.getNodes().stream()
             .mapToInt(node -> monitor.getMaxClusterVersion(node.getId()))
-            .map(supported -> Math.min(supported, ClusterFeature.LAST_AUTOMATIC_VERSION))
             .min()
             .orElse(0);
-    if (version > catalog.getCluster().clusterVersion()) {
+    int currentVersion = catalog.getCluster().clusterVersion();
+    if (currentVersion <= ClusterFeature.LAST_AUTOMATIC_VERSION) {
+      version = Math.min(version, ClusterFeature.LAST_AUTOMATIC_VERSION);
+    }
+    if (version > currentVersion) {
       LOG.info("Raising the cluster version to {}, which every node supports", version);
       transaction.put(catalog.getCluster().withClusterVersion(version));
     }

@@ -40,19 +40,21 @@ final class ClusterUpgrade {
       Transaction transaction, UpgradeCluster request, Map<Integer, NodeStatus> statusesByNodeId) {
     Catalog catalog = transaction.getCatalog();
     int previousVersion = catalog.getCluster().clusterVersion();
-    int version = ClusterFeature.LATEST_VERSION;
-    if (previousVersion >= version) {
+    int requiredVersion = ClusterFeature.LAST_AUTOMATIC_VERSION + 1;
+    if (previousVersion >= requiredVersion) {
       return new ClusterUpgraded(previousVersion, previousVersion, List.of());
     }
+    int version = ClusterFeature.LATEST_VERSION;
     for (NodeRow node : catalog.getNodes()) {
       NodeStatus status = statusesByNodeId.get(node.getId());
       if (status == null) {
         throw createRefusal("node %d does not answer; start or remove it".formatted(node.getId()));
-      } else if (status.maxClusterVersion() < version) {
+      } else if (status.maxClusterVersion() < requiredVersion) {
         throw createRefusal(
             "node %d supports at most cluster version %d, not %d; run a newer release on it, or raise its max-cluster-version"
-                .formatted(node.getId(), status.maxClusterVersion(), version));
+                .formatted(node.getId(), status.maxClusterVersion(), requiredVersion));
       }
+      version = Math.min(version, status.maxClusterVersion());
     }
     List<String> oldClients =
         statusesByNodeId.values().stream()
@@ -62,7 +64,7 @@ final class ClusterUpgrade {
             .toList();
     if (!oldClients.isEmpty() && !request.disconnectsOldClients()) {
       throw createRefusal(
-          "cluster version %d refuses clients of earlier releases, and these are connected: %s; upgrade them, or use --disconnect-old-clients"
+          "cluster version %d refuses clients of releases before 0.3.0, and these are connected: %s; upgrade them, or use --disconnect-old-clients"
               .formatted(version, String.join(", ", oldClients)));
     }
     transaction.put(catalog.getCluster().withClusterVersion(version));

@@ -2,12 +2,11 @@ package dev.pawl.protocol.values;
 
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.PartitionRequest;
-import java.util.Arrays;
 
 /**
  * What a node may use only once every node understands it. The catalog holds a <em>cluster
- * version</em>, which the controller raises to the highest that all nodes support, up to {@link
- * #LAST_AUTOMATIC_VERSION}, and never lowers.
+ * version</em>, which the controller raises to the highest that all nodes support, and never
+ * lowers. Only the operator raises it past {@link #LAST_AUTOMATIC_VERSION}.
  *
  * <p>A release that adds a kind of message, entry or row, or a field that an older node must not
  * ignore, adds a constant here with the next version, and checks {@code Catalog.isEnabled}.
@@ -119,12 +118,14 @@ public enum ClusterFeature {
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;
 
-  /** A higher version refuses older clients, so only the operator raises a cluster to it. */
+  /**
+   * A higher version refuses clients before release 0.3.0, so only the operator takes a cluster
+   * past this one. Later versions refuse no further client, and rise without the operator again.
+   */
   public static final int LAST_AUTOMATIC_VERSION = 4;
 
   /** The highest that a node supports. */
-  public static final int LATEST_VERSION =
-      Arrays.stream(values()).mapToInt(feature -> feature.version).max().orElseThrow();
+  public static final int LATEST_VERSION = 6;
 
   private final int version;
 
@@ -134,7 +135,7 @@ public enum ClusterFeature {
 
   /** See {@link NodeRequest.Hello#maxClusterVersion}. */
   public static boolean acceptsClient(int clusterVersion, int clientMaxVersion) {
-    return clusterVersion <= Math.max(clientMaxVersion, LAST_AUTOMATIC_VERSION);
+    return clusterVersion <= LAST_AUTOMATIC_VERSION || clientMaxVersion > LAST_AUTOMATIC_VERSION;
   }
 
   public int getVersion() {

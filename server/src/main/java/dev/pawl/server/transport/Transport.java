@@ -142,7 +142,7 @@ public final class Transport implements AutoCloseable {
 
   /** Closes those clients, if the cluster has that version. */
   public void closeOldClients() {
-    if (getHandler().getClusterVersion() == ClusterFeature.LATEST_VERSION) {
+    if (getHandler().getClusterVersion() > ClusterFeature.LAST_AUTOMATIC_VERSION) {
       oldClients.forEach(ClientConnection::closeAsOutdated);
     }
   }

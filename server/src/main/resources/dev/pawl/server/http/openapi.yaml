@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Pawl
-  version: 0.3.0
+  version: 0.4.0
   description: >-
     Every node serves this API, and forwards requests as needed. A query parameter, request body or Idempotency-Key that an operation does not
     list gets status 400. Conditional headers such as If-Match are not supported, and get status 412.
@@ -384,7 +384,7 @@ paths:
     post:
       operationId: upgradeCluster
       x-commands: [cluster upgrade]
-      summary: Raises the cluster version to the latest, which refuses Java clients and commands of earlier releases. It needs every node and a cluster-wide admin token, and cannot be undone.
+      summary: Raises the cluster version past 4, which refuses Java clients and commands of releases before 0.3.0. It needs every node and a cluster-wide admin token, and cannot be undone.
       parameters:
         - { name: disconnect_old_clients, in: query, schema: { type: boolean }, description: "Proceeds although such a client is connected. Otherwise the refusal names it." }
       responses:

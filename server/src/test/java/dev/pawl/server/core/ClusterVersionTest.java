@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.CatalogRequest.UpgradeCluster;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -35,6 +36,28 @@ class ClusterVersionTest {
   }
 
   @Test
+  void versionSixNeedsEveryNodeButNoCommand() {
+    TestCluster cluster = TestCluster.createHealthy(3, 4, 4);
+    restartWithMaxVersion(cluster, 1, 6);
+    restartWithMaxVersion(cluster, 2, 6);
+    assertThat(restartWithMaxVersion(cluster, 3, 5)).isEqualTo(4);
+
+    assertThat(cluster.callCatalog(new UpgradeCluster(false)).version()).isEqualTo(5);
+    assertThat(restartWithMaxVersion(cluster, 3, 5)).isEqualTo(5);
+    assertThat(restartWithMaxVersion(cluster, 3, 6)).isEqualTo(6);
+  }
+
+  /** Returns the cluster version 10 s later. */
+  private static int restartWithMaxVersion(TestCluster cluster, int nodeId, int maxVersion) {
+    cluster.kill(nodeId);
+    cluster.maxClusterVersionsByNode.put(nodeId, maxVersion);
+    cluster.start(nodeId);
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(10_000);
+    return cluster.waitUntil(_ -> true).clusterVersion();
+  }
+
+  @Test
   void olderNodeCannotBeAdded() {
     TestCluster cluster = TestCluster.createHealthy(3, 4);
     cluster.maxClusterVersionsByNode.put(4, 1);
@@ -42,7 +65,7 @@ class ClusterVersionTest {
 
     TestCluster.assertFails(
         ErrorCode.INVALID_ARGUMENT,
-        "the cluster has version 5, but node 4 supports at most 1",
+        "the cluster has version 6, but node 4 supports at most 1",
         () -> cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4)))));
   }
 }

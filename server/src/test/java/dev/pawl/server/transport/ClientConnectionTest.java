@@ -147,6 +147,18 @@ class ClientConnectionTest {
   }
 
   @Test
+  void keepsAClientThatSupportsOnlyClusterVersionFive() throws Exception {
+    node.clusterVersion = 6;
+    writeFrame(
+        Frames.encodeCall(1, Frames.NO_GROUP, new Hello(Frames.PROTOCOL_VERSION, TOKEN, null, 5)));
+    assertThat(Frames.getType(readFrame())).isEqualTo(Frames.REPLY);
+
+    writeFrame(REQUEST);
+    takeNext(node.clientFrames);
+    assertThat(node.transport.listOldClients()).isEmpty();
+  }
+
+  @Test
   void refusesRequestBeforeHello() throws Exception {
     writeFrame(REQUEST);
 
