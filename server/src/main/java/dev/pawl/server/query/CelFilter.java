@@ -9,7 +9,6 @@ import dev.cel.compiler.CelCompiler;
 import dev.cel.compiler.CelCompilerFactory;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
-import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelRuntime;
 import dev.cel.runtime.CelRuntimeBuilder;
 import dev.cel.runtime.CelRuntimeFactory;
@@ -17,9 +16,7 @@ import dev.cel.runtime.CelVariableResolver;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@code where} expression. Loading this class takes most of a second. */
@@ -27,14 +24,6 @@ final class CelFilter {
   private static final String KEY_VARIABLE = "key";
   private static final String STATE_VARIABLE = "state";
   private static final int MAX_NESTING_DEPTH = 32;
-
-  /** CEL has no arithmetic on a double and an int, which {@code state.speed * 2} needs. */
-  private static final Map<String, DoubleBinaryOperator> MIXED_OPERATORS =
-      Map.of(
-          "_+_", (left, right) -> left + right,
-          "_-_", (left, right) -> left - right,
-          "_*_", (left, right) -> left * right,
-          "_/_", (left, right) -> left / right);
 
   private static final CelCompiler COMPILER;
   private static final CelRuntime RUNTIME;
@@ -54,7 +43,7 @@ final class CelFilter {
             .addVar(STATE_VARIABLE, SimpleType.DYN)
             .build();
     CelRuntimeBuilder runtime = CelRuntimeFactory.plannerRuntimeBuilder().setOptions(options);
-    MIXED_OPERATORS.forEach((name, operator) -> addMixedOverloads(runtime, name, operator));
+    CelOperators.addTo(runtime);
     RUNTIME = runtime.build();
   }
 
@@ -79,26 +68,6 @@ final class CelFilter {
     } catch (CelEvaluationException e) {
       throw createInvalid(String.valueOf(e.getMessage()));
     }
-  }
-
-  @SuppressWarnings("Immutable") // The operators have no state.
-  private static void addMixedOverloads(
-      CelRuntimeBuilder runtime, String name, DoubleBinaryOperator operator) {
-    String doubleFirstId = name + "double_int64";
-    String intFirstId = name + "int64_double";
-    runtime.addFunctionBindings(
-        CelFunctionBinding.fromOverloads(
-            name,
-            CelFunctionBinding.from(
-                doubleFirstId,
-                Double.class,
-                Long.class,
-                (left, right) -> operator.applyAsDouble(left, (double) right)),
-            CelFunctionBinding.from(
-                intFirstId,
-                Long.class,
-                Double.class,
-                (left, right) -> operator.applyAsDouble((double) left, right))));
   }
 
   private static String describeIssue(CelIssue issue) {

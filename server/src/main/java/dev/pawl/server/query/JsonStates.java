@@ -11,9 +11,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.UnsignedLong;
 import dev.cel.common.values.NullValue;
 import dev.pawl.engine.log.Slice;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +48,7 @@ final class JsonStates {
   }
 
   /**
-   * Returns the state as CEL's values. A number is a double, unless only an int holds it exactly.
+   * Returns the state as CEL's values. A number is a double, unless only an int or uint holds it exactly.
    */
   Object readValue(Slice state) throws IOException {
     try (JsonParser parser = createParser(state)) {
@@ -58,11 +61,18 @@ final class JsonStates {
   }
 
   private JsonParser createParser(Slice state) throws IOException {
+    // The parser would take an overlong sequence for its character.
+    if (!Utf8.isWellFormed(state.getArray(), state.getOffset(), state.getLength())) {
+      throw new JsonParseException("the state is not UTF-8");
+    }
+    // A script's {} is stored as no bytes, like the state of a new instance.
     JsonParser parser =
-        factory.createParser(state.getArray(), state.getOffset(), state.getLength());
+        state.getLength() == 0
+            ? factory.createParser("{}")
+            : factory.createParser(state.getArray(), state.getOffset(), state.getLength());
     if (parser.nextToken() == null) {
       parser.close();
-      throw new JsonParseException("the state is empty");
+      throw new JsonParseException("the state has no value");
     }
     return parser;
   }
@@ -92,11 +102,17 @@ final class JsonStates {
   }
 
   private static Object readNumber(JsonParser parser) throws IOException {
-    if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT
-        && parser.getNumberType() == JsonParser.NumberType.LONG) {
-      long value = parser.getLongValue();
-      if (value > MAX_EXACT_DOUBLE || value < -MAX_EXACT_DOUBLE) {
-        return value;
+    if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT) {
+      if (parser.getNumberType() == JsonParser.NumberType.LONG) {
+        long value = parser.getLongValue();
+        if (value > MAX_EXACT_DOUBLE || value < -MAX_EXACT_DOUBLE) {
+          return value;
+        }
+      } else if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+        BigInteger value = parser.getBigIntegerValue();
+        if (value.signum() > 0 && value.bitLength() == Long.SIZE) {
+          return UnsignedLong.valueOf(value);
+        }
       }
     }
     return parser.getDoubleValue();

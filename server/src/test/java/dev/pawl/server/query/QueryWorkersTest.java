@@ -11,6 +11,7 @@ import dev.pawl.engine.runtime.QueryEvaluator.Verdict;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.InstanceQuery;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,6 +65,14 @@ class QueryWorkersTest implements Clock {
           state.name.contains('ë') && key == 'bus-4'       ; true
           state.speed * 2.0 == 182 && type(key) == string  ; true
           .state.speed > 90                                ; true
+          0.0 / 0 > 90 || 90 <= 0.0 / 0 || 0.0 / 0 == 0.0 / 0; false
+          [0.0 / 0].all(x, x != x && !(x in [x]))          ; true
+          -0.0 >= 0 && -0.0 in [0] && [-0.0] == [0u]       ; true
+          state.position == state.position && 'lat' in state.position; true
+          state.position == state || state.faults == ['P1']; false
+          '\\uFFFD' < '\\U0001F600' && b'a' < b'\\xff' && false < true; true
+          timestamp(1) < timestamp(2) && duration('1s') < duration('1m'); true
+          null == null && 'a' != 1 && b'a' == b'a' && !(1 in state); true
           key.startsWith('van')                            ; false
           """)
   void decidesCondition(String where, boolean isMatch) {
@@ -72,13 +81,72 @@ class QueryWorkersTest implements Clock {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", " ", "abc", "{\"speed\": 91", "{\"speed\": 91} 1", "\0\0\0[", "[1,]"})
+  @ValueSource(strings = {" ", "abc", "{\"speed\": 91", "{\"speed\": 91} 1", "\0\0\0[", "[1,]"})
   void stateThatIsNotJsonIsUnreadableOnlyIfTheQueryReadsIt(String state) {
     Verdict notJson = new Verdict.Unreadable("the state is not JSON");
     assertThat(decide(InstanceQuery.where("state.speed > 90"), state)).isEqualTo(notJson);
     assertThat(decide(new InstanceQuery(null, List.of("speed")), state)).isEqualTo(notJson);
     assertThat(decide(InstanceQuery.where("key == 'bus-4'"), state))
         .isInstanceOf(Verdict.Match.class);
+  }
+
+  @Test
+  void overlongUtf8IsNotJson() {
+    byte[] state = {'"', (byte) 0xC0, (byte) 0xB1, '"'};
+    Candidate candidate = new Candidate(Slice.of(new byte[0]), Slice.of(state));
+
+    assertThat(evaluate(InstanceQuery.where("state == '1'"), List.of(candidate)).verdicts())
+        .containsExactly(new Verdict.Unreadable("the state is not JSON"));
+  }
+
+  @Test
+  void emptyStateIsAnEmptyObject() {
+    assertThat(decide(InstanceQuery.where("!has(state.driver)"), ""))
+        .isInstanceOf(Verdict.Match.class);
+    assertThat(((Verdict.Match) decide(new InstanceQuery(null, List.of("speed")), "")).fields())
+        .asString(UTF_8)
+        .isEqualTo("{}");
+  }
+
+  @Test
+  void comparisonsOfIntegersAreExactAtTheLimitsOfEachType() {
+    List<BigInteger> values =
+        Stream.of(0, 53, 63, 64)
+            .flatMap(
+                exponent ->
+                    Stream.of(-2, -1, 0, 1)
+                        .map(offset -> BigInteger.TWO.pow(exponent).add(BigInteger.valueOf(offset))))
+            .flatMap(value -> Stream.of(value, value.negate()))
+            .filter(value -> value.bitLength() <= (value.signum() < 0 ? 63 : 64))
+            .toList();
+    for (BigInteger left : values) {
+      for (BigInteger right : values) {
+        int order = left.compareTo(right);
+        String literal = right + (right.signum() < 0 ? "" : "u");
+        for (String operand : List.of("state.right", literal)) {
+          String where =
+              "[state.left < %1$s, state.left == %1$s, state.left >= %1$s] == [%2$b, %3$b, %4$b]"
+                  .formatted(operand, order < 0, order == 0, order >= 0);
+          String state = "{\"left\": %d, \"right\": %d}".formatted(left, right);
+          assertThat(decide(InstanceQuery.where(where), state))
+              .as("%s on %s", where, state)
+              .isInstanceOf(Verdict.Match.class);
+        }
+      }
+    }
+  }
+
+  @Test
+  void arithmeticOnAUintIsExactOrFails() {
+    String state = "18446744073709551615";
+
+    assertThat(decide(InstanceQuery.where("state - 1 == 18446744073709551614u"), state))
+        .isInstanceOf(Verdict.Match.class);
+    assertThat(decide(InstanceQuery.where("state * 0.5 > 9e18"), state))
+        .isInstanceOf(Verdict.Match.class);
+    for (String where : List.of("state + 1 > 0", "state / 0 > 0")) {
+      assertThat(decide(InstanceQuery.where(where), state)).isInstanceOf(Verdict.Unreadable.class);
+    }
   }
 
   @Test
