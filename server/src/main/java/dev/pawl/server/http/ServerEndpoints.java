@@ -118,6 +118,7 @@ final class ServerEndpoints {
             caller
                 .put("role", principal.role().name().toLowerCase(Locale.ROOT))
                 .put("is_cluster_wide", principal.canReach(Principal.ALL_TENANTS))
+                .put("stream", principal.stream())
                 .put("node_id", node.getId())));
   }
 

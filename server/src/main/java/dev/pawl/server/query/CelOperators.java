@@ -85,14 +85,15 @@ final class CelOperators {
     for (Class<? extends Number> leftType : NUMBER_TYPES) {
       for (Class<? extends Number> rightType : NUMBER_TYPES) {
         if (leftType != rightType) {
-          overloads.add(CelFunctionBinding.from(
-              name + leftType.getSimpleName() + rightType.getSimpleName(),
-              leftType,
-              rightType,
-              (left, right) ->
-                  left instanceof Double || right instanceof Double
-                      ? onDoubles.applyAsDouble(left.doubleValue(), right.doubleValue())
-                      : toInteger(onIntegers.apply(toBigInteger(left), toBigInteger(right)))));
+          overloads.add(
+              CelFunctionBinding.from(
+                  name + leftType.getSimpleName() + rightType.getSimpleName(),
+                  leftType,
+                  rightType,
+                  (left, right) ->
+                      left instanceof Double || right instanceof Double
+                          ? onDoubles.applyAsDouble(left.doubleValue(), right.doubleValue())
+                          : toInteger(onIntegers.apply(toBigInteger(left), toBigInteger(right)))));
         }
       }
     }
@@ -138,7 +139,9 @@ final class CelOperators {
       case Map<?, ?> map when right instanceof Map<?, ?> other ->
           map.keySet().equals(other.keySet())
               && map.entrySet().stream()
-                  .allMatch(entry -> isEqual(entry.getValue(), requireNonNull(other.get(entry.getKey()))));
+                  .allMatch(
+                      entry ->
+                          isEqual(entry.getValue(), requireNonNull(other.get(entry.getKey()))));
       default -> left.equals(right);
     };
   }
@@ -147,7 +150,8 @@ final class CelOperators {
     return switch (container) {
       case List<?> list -> list.stream().anyMatch(element -> isEqual(value, element));
       case Map<?, ?> map -> map.containsKey(value);
-      default -> throw new CelEvaluationException("the right operand of in must be a list or a map");
+      default ->
+          throw new CelEvaluationException("the right operand of in must be a list or a map");
     };
   }
 

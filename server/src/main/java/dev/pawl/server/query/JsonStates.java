@@ -48,7 +48,8 @@ final class JsonStates {
   }
 
   /**
-   * Returns the state as CEL's values. A number is a double, unless only an int or uint holds it exactly.
+   * Returns the state as CEL's values. A number is a double, unless only an int or uint holds it
+   * exactly.
    */
   Object readValue(Slice state) throws IOException {
     try (JsonParser parser = createParser(state)) {

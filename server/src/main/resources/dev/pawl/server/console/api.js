@@ -36,8 +36,12 @@ export function getJson(segments, query = {}, signal = new AbortController().sig
 }
 
 /** Like `getJson`, for a long request with a file as its body. */
-export function postFile(segments, query, file, signal) {
-  return queueRequest(segments, query, signal, { method: "POST", body: file }, POST_TIMEOUT_MILLIS);
+export async function postFile(segments, query, file, signal) {
+  // A browser refuses to read a file that has changed since it was chosen.
+  const body = await file.arrayBuffer().catch(() => {
+    throw new Error(`${file.name} has changed or moved; choose it again.`);
+  });
+  return queueRequest(segments, query, signal, { method: "POST", body }, POST_TIMEOUT_MILLIS);
 }
 
 async function queueRequest(segments, query, signal, options, timeoutMillis) {
@@ -61,15 +65,13 @@ async function fetchJson(segments, query, options) {
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}` },
     ...options,
-  }).catch(() => {
-    throw new TemporaryError("The node did not answer.");
-  });
+  }).catch(throwUnanswered);
   if (!response.headers.get("Content-Type")?.includes("json")) {
     throw new TemporaryError(
       `A proxy in front of the node answered with status ${response.status}.`,
     );
   }
-  const body = JSON.parse(await response.text(), keepLargeIntegers);
+  const body = JSON.parse(await response.text().catch(throwUnanswered), keepLargeIntegers);
   if (response.status === 401) {
     window.dispatchEvent(new Event("tokenrefused"));
   }
@@ -78,6 +80,10 @@ async function fetchJson(segments, query, options) {
     throw new (isTemporary ? TemporaryError : Error)(`${body.code}: ${body.detail}`);
   }
   return body;
+}
+
+function throwUnanswered() {
+  throw new TemporaryError("The node did not answer.");
 }
 
 /** Resolves when it is time to repeat a request, and the tab is visible. */

@@ -16,6 +16,7 @@ const NODE_COLUMNS = [
 ];
 
 let nodes = [];
+let silentNodeId = null;
 
 export function showCluster(cluster) {
   nodes = cluster.nodes;
@@ -29,14 +30,21 @@ export function showCluster(cluster) {
 }
 
 export function showClusterError(error) {
-  showHealth("Unknown", "caution");
+  showStaleNodes();
   setText(getElement("cluster-error"), `The health of the nodes is out of date. ${error.message}`);
 }
 
 export function showSilentNode(nodeId) {
+  silentNodeId = nodeId;
+  showStaleNodes();
+}
+
+function showStaleNodes() {
+  showHealth("Unknown", "caution");
   if (nodes.length > 0) {
-    showHealth("Unknown", "caution");
-    showNodes(nodes.map((node) => ({ ...node, isSilent: node.id === nodeId })));
+    showNodes(
+      nodes.map((node) => ({ ...node, isStale: true, isSilent: node.id === silentNodeId })),
+    );
   }
 }
 
@@ -80,6 +88,9 @@ function createStateBadge(node) {
 function getNodeState(node) {
   if (node.isSilent) {
     return ["No answer", "bad"];
+  }
+  if (node.isStale) {
+    return ["Unknown", "caution"];
   }
   if (!node.is_up) {
     return ["Down", "bad"];

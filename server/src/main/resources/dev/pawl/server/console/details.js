@@ -3,9 +3,7 @@
 import { getJson } from "./api.js";
 import { createButton, createElement, createFact } from "./dom.js";
 import { decodeBase64, formatBytes, formatCount, formatTime } from "./format.js";
-import { createPagedTable } from "./paging.js";
-
-const MAX_DEAD_LETTER_BYTES = 16 << 20;
+import { createPagedTable, searchPages } from "./paging.js";
 
 /** A longer input is formatted only when it is opened, since each filtering builds the rows. */
 const MAX_EAGER_INPUT_LENGTH = 4096;
@@ -30,32 +28,27 @@ export async function loadInstance(streamPath, module, key, signal) {
   ];
 }
 
-/** Past its size limit, a search goes on for the dead letters whose key is exactly `text`. */
 async function searchDeadLetters(streamPath, text, signal) {
-  const rows = [];
-  let sizeBytes = 0;
-  let totalCount = 0;
-  let isComplete = true;
-  let query = {};
-  while (query !== null && (isComplete || text !== "")) {
-    signal.throwIfAborted();
-    const page = await getJson([...streamPath, "dead-letters"], query);
-    totalCount += page.dead_letters.length;
-    for (const letter of page.dead_letters) {
-      const { key, module, id, reason, logs } = letter;
-      if (![key, module, id, reason, ...logs].join("\n").includes(text)) {
-        continue;
-      }
-      if (sizeBytes < MAX_DEAD_LETTER_BYTES * (key === text ? 2 : 1)) {
-        rows.push(letter);
-        sizeBytes += JSON.stringify(letter).length;
-      } else {
-        isComplete = false;
-      }
-    }
-    query = page.next_page_token === null ? null : { page_token: page.next_page_token };
-  }
-  return { rows, totalCount, notice: isComplete ? "" : "There are more; the filter searches all." };
+  const listing = {
+    path: [...streamPath, "dead-letters"],
+    getRows: (page) => page.dead_letters,
+    getValues: (letter) => [
+      letter.key,
+      letter.module,
+      letter.id,
+      describeCallback(letter),
+      letter.reason,
+      ...letter.logs,
+      new TextDecoder().decode(decodeBase64(letter.input_base64)),
+    ],
+  };
+  const found = await searchPages(listing, text, signal);
+  found.rows.sort((left, right) => right.time_millis - left.time_millis);
+  return found;
+}
+
+function describeCallback({ callback, argument }) {
+  return callback === "timer" ? `timer ${argument}` : callback;
 }
 
 async function searchLogs(streamPath, text, signal) {
@@ -82,7 +75,8 @@ export async function loadDeadLetters(streamPath, selectInstance, signal) {
   const columns = [
     ...createEventColumns(selectInstance),
     { title: "Id", render: (letter) => letter.id },
-    { title: "Callback", render: (letter) => letter.callback },
+    { title: "Version", style: "number", render: (letter) => letter.module_version },
+    { title: "Callback", render: describeCallback },
     { title: "Reason", style: "text", render: (letter) => letter.reason },
     { title: "Log", style: "text", render: (letter) => createLogLines(letter.logs) },
     { title: "Input", style: "text", render: (letter) => createInputDetails(letter.input_base64) },

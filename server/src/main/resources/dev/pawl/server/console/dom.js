@@ -54,9 +54,14 @@ export function createFact(term, ...value) {
   return createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, ...value));
 }
 
+/** Shows the start of a long text, which opens to the whole. */
 export function createExcerpt(text) {
-  const isLong = text.length > MAX_EXCERPT_LENGTH;
-  return createElement("code", {}, isLong ? `${text.slice(0, MAX_EXCERPT_LENGTH)}…` : text);
+  const whole = createElement("code", {}, text);
+  if (text.length <= MAX_EXCERPT_LENGTH) {
+    return whole;
+  }
+  const start = createElement("code", {}, `${text.slice(0, MAX_EXCERPT_LENGTH)}…`);
+  return createElement("details", { class: "excerpt" }, createElement("summary", {}, start), whole);
 }
 
 /** Changes an element's text only if it differs, so that screen readers announce it once. */

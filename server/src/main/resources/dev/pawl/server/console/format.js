@@ -26,8 +26,15 @@ export function formatTime(epochMillis) {
   return time.toJSON()?.replace("T", " ").replace("Z", "") ?? `${epochMillis} ms`;
 }
 
+/** Returns a result of `formatTime` as an ISO 8601 instant, and any other text as it is. */
+export function toInstant(text) {
+  return text.replace(/^(\d{4}-\d\d-\d\d) (\d\d:\d\d:\d\d(?:\.\d+)?)$/, "$1T$2Z");
+}
+
 export function decodeBase64(text) {
-  return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+  const characters = atob(text);
+  // Uint8Array.from takes over ten times as long, which a search of large payloads would show.
+  return new Uint8Array(characters.length).map((_, index) => characters.charCodeAt(index));
 }
 
 /** Returns the bytes as text if they are printable UTF-8, and otherwise as a hex dump. */

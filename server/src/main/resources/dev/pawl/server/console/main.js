@@ -63,14 +63,16 @@ function startConsole(caller) {
   getElement("sign-in").remove();
   getElement("navigation").hidden = false;
   getElement("account").hidden = false;
-  setText(
-    getElement("scope"),
-    `${caller.is_cluster_wide ? "Cluster-wide" : "Tenant"} ${caller.role} token`,
-  );
-  startOverview(caller.is_cluster_wide);
+  const scope = caller.is_cluster_wide ? "Cluster-wide" : caller.stream ? "Stream" : "Tenant";
+  setText(getElement("scope"), `${scope} ${caller.role} token`);
+  if (caller.stream) {
+    // The overview has only figures of whole tenants.
+    getElement("navigation").firstElementChild.remove();
+  } else {
+    startOverview(caller.is_cluster_wide);
+  }
   startStreams(caller);
   watchNode(caller.node_id, caller.other_hosts);
-  window.addEventListener("nodereturned", showPage);
   window.addEventListener("tokenrefused", onTokenRefused, { once: true });
   window.addEventListener("hashchange", showPage);
   showPage();
@@ -78,13 +80,14 @@ function startConsole(caller) {
 
 function showPage() {
   const [fragment, tenant, stream] = location.hash.split("/");
-  const pageId = fragment === "#streams" ? "streams" : "overview";
-  for (const link of getElement("navigation").children) {
-    const isCurrent = link.hash === `#${pageId}`;
+  const links = [...getElement("navigation").children];
+  const currentLink = links.find((link) => link.hash === fragment) ?? links[0];
+  for (const link of links) {
+    const isCurrent = link === currentLink;
     link.ariaCurrent = isCurrent ? "page" : null;
     document.querySelector(link.hash).hidden = !isCurrent;
   }
-  if (pageId === "streams") {
+  if (currentLink.hash === "#streams") {
     showStreams(tenant, stream);
   }
 }

@@ -1,9 +1,11 @@
 // A table with a filter, a total and pages.
 
+import { getJson } from "./api.js";
 import { createButton, createElement, createTable, loadContent, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 
 const PAGE_SIZE = 25;
+const MAX_LOADED_BYTES = 16 << 20;
 
 /**
  * `search` returns the `rows` that match a text, a `notice` if it omits any, and maybe the
@@ -76,12 +78,48 @@ export function createPagedTable(columns, unfiltered, emptyText, search) {
   ];
 }
 
-/** Like `createPagedTable`, for `rows` that are loaded. The filter searches `key` and `text`. */
+/** Like `createPagedTable`, for `rows` that are loaded. The filter searches all their values. */
 export function createLocalTable(columns, rows, notice, emptyText) {
   const search = (text) => ({
-    rows: rows.filter((row) => `${row.key}\n${row.text}`.includes(text)),
+    rows: rows.filter((row) => containsText(Object.values(row), text)),
     totalCount: rows.length,
     notice,
   });
   return createPagedTable(columns, search(""), emptyText, search);
+}
+
+export function containsText(values, text) {
+  return values.join("\n").includes(text);
+}
+
+/**
+ * A `search` over all pages of a listing. `getRows` returns a page's rows, and `getValues` the
+ * texts that are searched in a row. Past its size limit, it goes on for the rows whose key is
+ * exactly `text`.
+ */
+export async function searchPages({ path, query = {}, getRows, getValues }, text, signal) {
+  const rows = [];
+  let sizeBytes = 0;
+  let totalCount = 0;
+  let isComplete = true;
+  let pageQuery = query;
+  while (pageQuery !== null && (isComplete || text !== "")) {
+    signal.throwIfAborted();
+    const page = await getJson(path, pageQuery);
+    for (const row of getRows(page)) {
+      totalCount++;
+      if (text !== "" && !containsText(getValues(row), text)) {
+        continue;
+      }
+      if (sizeBytes < MAX_LOADED_BYTES * (row.key === text ? 2 : 1)) {
+        rows.push(row);
+        sizeBytes += JSON.stringify(row).length;
+      } else {
+        isComplete = false;
+      }
+    }
+    pageQuery =
+      page.next_page_token === null ? null : { ...query, page_token: page.next_page_token };
+  }
+  return { rows, totalCount, notice: isComplete ? "" : "There are more; the filter searches all." };
 }

@@ -6,7 +6,13 @@ import { loadDeadLetters, loadInstance, loadLogs } from "./details.js";
 import { getElement, loadContent, setText } from "./dom.js";
 import { loadRollouts } from "./rollouts.js";
 import { loadMatches } from "./search.js";
-import { createModuleTable, loadQuotaUse, loadSubscriptions, loadVersions } from "./summary.js";
+import {
+  createModuleTable,
+  loadInstanceCount,
+  loadQuotaUse,
+  loadSubscriptions,
+  loadVersions,
+} from "./summary.js";
 
 const REFRESHED = { refreshMillis: 3_000 };
 
@@ -17,12 +23,17 @@ const keyInput = getElement("key");
 
 let latestLoadNumber = 0;
 let isClusterWide = false;
+let isStreamToken = false;
+
+/** The tenant whose streams the list has. */
+let listedTenantName = null;
 
 /** An input drops line breaks, which a key may have. So a clicked key stays until it is edited. */
 let clickedKey = null;
 
 export function startStreams(caller) {
   isClusterWide = caller.is_cluster_wide;
+  isStreamToken = Boolean(caller.stream);
   keyInput.addEventListener("input", () => {
     clickedKey = null;
   });
@@ -66,11 +77,16 @@ async function loadStreams(tenantName, streamName, loadNumber) {
     if (loadNumber !== latestLoadNumber) {
       return;
     }
+    if (tenantName !== listedTenantName) {
+      listedTenantName = null;
+      streamSelect.replaceChildren();
+    }
     const tenant = selectItem(tenantSelect, tenants, tenantName, "tenant");
     const { streams } = tenant
       ? await getJson(["tenants", tenant.name, "streams"])
       : { streams: [] };
     if (loadNumber === latestLoadNumber) {
+      listedTenantName = tenant?.name;
       streamSelect.disabled = false;
       setText(getElement("streams-error"), "");
       showStream(selectItem(streamSelect, streams, streamName, "stream"));
@@ -116,7 +132,11 @@ function showStream(stream) {
   const showVersions = (module) =>
     loadContent(getElement("versions"), (signal) => loadVersions(path, module, signal));
   getElement("modules").replaceChildren(createModuleTable(stream.modules, showVersions));
-  loadContent(getElement("rollouts"), (signal) => loadRollouts(path, stream.modules, signal));
+  loadContent(
+    getElement("rollouts"),
+    (signal) => loadRollouts(path, stream.modules, signal),
+    REFRESHED,
+  );
   loadContent(
     getElement("subscriptions"),
     (signal) => loadSubscriptions(path, isClusterWide, signal),
@@ -124,7 +144,8 @@ function showStream(stream) {
   );
   loadContent(
     getElement("quota-use"),
-    (signal) => loadQuotaUse(path[1], stream.name, signal),
+    (signal) =>
+      isStreamToken ? loadInstanceCount(path, signal) : loadQuotaUse(path[1], stream.name, signal),
     REFRESHED,
   );
   for (const id of ["versions", "matches", "instance", "findings"]) {
@@ -161,12 +182,16 @@ function showMatches() {
   );
 }
 
-function showBacktest() {
+/** A second backtest would be refused while the tenant's first one runs. */
+async function showBacktest() {
+  const button = getElement("backtest").querySelector("button");
   const [file] = getElement("backtest-file").files;
   const since = getElement("since").value.trim();
-  showModuleReport("backtest-module", "findings", (path, selectRow, signal) =>
+  button.disabled = true;
+  await showModuleReport("backtest-module", "findings", (path, selectRow, signal) =>
     loadBacktest(path, file, since, selectRow, signal),
   );
+  button.disabled = false;
 }
 
 /** A report reads every instance of the selected module, so only the user repeats it. */
@@ -174,7 +199,7 @@ function showModuleReport(selectId, reportId, load) {
   const module = getElement(selectId).value;
   const path = [...getStreamPath(), "modules", module];
   const selectRow = ({ key }) => selectInstance({ module, key });
-  loadContent(getElement(reportId), (signal) => load(path, selectRow, signal), {
+  return loadContent(getElement(reportId), (signal) => load(path, selectRow, signal), {
     isRetried: false,
   });
 }

@@ -1,7 +1,7 @@
 // Loads what a stream consists of and uses, and returns it as elements.
 
 import { getJson } from "./api.js";
-import { createButton, createElement, createTable } from "./dom.js";
+import { createButton, createElement, createFact, createTable } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 
 /** The title, the field of the usage and, if it differs, that of the quota. */
@@ -79,6 +79,16 @@ export async function loadQuotaUse(tenant, stream, signal) {
     { title: "Used", style: "number", render: describeUse },
   ];
   return [createTable(columns, rows, "")];
+}
+
+/** A stream's token may not read its tenant's usage. */
+export async function loadInstanceCount(streamPath, signal) {
+  const { slices } = await getJson([...streamPath, "slices"], {}, signal);
+  const counts = slices.map((slice) => slice.instance_count);
+  const text = counts.includes(null)
+    ? "Unknown"
+    : formatCount(counts.reduce((sum, count) => sum + count, 0));
+  return [createElement("dl", { class: "facts" }, createFact("Instances", text))];
 }
 
 function describeUse({ total, quota }) {

@@ -1397,7 +1397,7 @@ components:
         module_version: { type: integer, format: int64 }
         key: { type: string }
         callback: { type: string, enum: [message, timer, upgrade] }
-        argument: { type: integer, description: "The timer's id, or the previous version." }
+        argument: { type: integer, description: "The timer's id, or the layout of the state that was to be converted." }
         reason: { type: string }
         input_base64: { type: string, contentEncoding: base64 }
         logs: { type: array, items: { type: string }, description: "The last 16 lines that the callback logged." }
@@ -1678,6 +1678,7 @@ components:
         node_id: { type: integer, description: "The node that has answered." }
         role: { type: string, enum: [send, read, consume, admin] }
         is_cluster_wide: { type: boolean }
+        stream: { type: [string, "null"], description: "The name of the stream, if the token is limited to one." }
     Status:
       type: object
       required: [status]

@@ -79,7 +79,9 @@ final class Browser implements AutoCloseable {
 
   /** Presses the mouse button on a matching element that updates may replace, and keeps it down. */
   void pressMouse(String selector) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
+      assertThat(deadlineNanos - System.nanoTime()).as("a press on '%s'", selector).isPositive();
       try {
         new Actions(driver).clickAndHold(findElement(selector)).perform();
         if (!getText(selector + ":active").isEmpty()) {

@@ -9,6 +9,7 @@ import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 
 /** Uses the console of a real cluster in a real browser. */
@@ -576,6 +579,140 @@ class ConsoleTest extends HttpTestBase {
     assertThat(browser.takeErrors()).isEmpty();
   }
 
+  @Test
+  void backtestShowsDestinationsAndWholeOutputsAndSurvivesAPause(@TempDir Path directory)
+      throws Exception {
+    Caller caller = createTenant("routed");
+    String rule =
+        """
+        export function onMessage(message, context) {
+          if (message.text() !== '1') return;
+          context.emit('x'.repeat(400) + '%1$s');
+          context.send('gps', 'to-%1$s', '2');
+        }""";
+    caller.callSuccessfully("PUT", "/modules/echo", rule.formatted("old"));
+    caller.callSuccessfully("POST", "/messages", "{\"key\":\"k\",\"payload\":1}");
+    Path file = Files.writeString(directory.resolve("rule.js"), rule.formatted("new"));
+    openStream(caller.token(), "routed/gps");
+    browser.findElement("#backtest-file").sendKeys(file.toString());
+    browser.findElement("#since").clear();
+    browser.waitForText("#modules [data-title^=Deployed]", "-");
+    browser
+        .findElement("#since")
+        .sendKeys(browser.getText("#modules [data-title^=Deployed]"), Keys.ENTER);
+
+    browser.waitForText("#findings .facts", "Recorded traps0");
+    assertThat(browser.getText("#findings")).contains("gps/to-old", "gps/to-new", "xold", "xnew");
+    browser.findElement("#findings input").sendKeys("removed");
+    browser.waitForText("#findings .pager", "1 to 2 of 2 that match, among 4");
+
+    cluster.pause(1);
+    try {
+      browser.waitForText("#connection-error", "Node 1");
+    } finally {
+      cluster.resume(1);
+      cluster.waitUntilReady();
+    }
+    browser.waitForText("#connection-error", String::isEmpty);
+    caller.callSuccessfully("PUT", "/subscriptions/later", "");
+    browser.waitForText("#subscriptions", "later");
+    assertThat(browser.getText("#findings .pager")).contains("2 that match");
+
+    Files.writeString(file, rule.formatted("edited"));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    browser.findElement("#backtest button").click();
+    browser.waitForText("#findings", "choose it again");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pages, 1000, 1500", "overflow, 60000, 320"})
+  void searchCoversEveryPage(String tenant, int stateBytes, int instanceCount) throws Exception {
+    Caller caller = createTenant(tenant);
+    caller.callSuccessfully(
+        "PUT",
+        "/modules/echo",
+        "export function onMessage(message, context) { context.state = { id: message.json(), text: 'x'.repeat(%d) }; }"
+            .formatted(stateBytes));
+    caller.callSuccessfully("POST", "/messages", createBatch(instanceCount));
+    openStream(caller.token(), tenant + "/gps");
+
+    browser.findElement("#where").sendKeys("state.id >= 0", Keys.ENTER);
+    browser.findElement("#matches input").sendKeys("77,");
+
+    browser.waitForText(
+        "#matches .pager",
+        "of %d that match, among %,d".formatted(instanceCount / 100, instanceCount));
+  }
+
+  @Test
+  void mistypedTenantLeavesNoStreamToChoose() throws Exception {
+    createTenant("typed");
+    openStream(operator.token(), "typed/gps");
+    browser.waitForText("#modules", "echo");
+
+    browser.evaluate("location.hash = '#streams/tpyed/gps'");
+
+    browser.waitForText("#streams-error", "no tenant");
+    assertThat(browser.getText("#stream option")).isEmpty();
+  }
+
+  @Test
+  void streamTokenSeesItsStreamWithoutAnError() throws Exception {
+    createTenant("narrow").callSuccessfully("POST", "/messages", createBatch(7));
+    String token =
+        operator.callSuccessfully("POST", "/v1/tenants/narrow/tokens?role=read&stream=gps", "");
+
+    signIn(JSON.readTree(token).get("secret").asText());
+
+    browser.waitForText("#quota-use", "Instances7");
+    browser.waitForText("#subscriptions [data-title=Pending]", "7");
+    browser.waitForText("#rollouts", "No rollouts");
+    assertThat(browser.takeErrors()).isEmpty();
+  }
+
+  @Test
+  void lagLoadsAgainAfterATruncatedResponse() throws Exception {
+    Caller caller = createTenant("truncated");
+    openStream(caller.token(), "truncated/gps");
+    browser.waitForText("#subscriptions [data-title=Pending]", "0");
+    browser.evaluate(
+        "(window.originalText = Response.prototype.text, Response.prototype.text = () => Promise.reject(new TypeError('cut')), 0)");
+    browser.waitForText("#subscriptions .error", text -> !text.isEmpty());
+
+    browser.evaluate("(Response.prototype.text = originalText, 0)");
+
+    browser.waitForText("#subscriptions [data-title=Pending]", "0");
+  }
+
+  @Test
+  void filterSearchesThePayloadsOfDeadLetters() throws Exception {
+    Caller caller = createTenant("payloads");
+    caller.callSuccessfully("PUT", "/modules/echo", "export function onMessage() { throw 1; }");
+    for (String payload : List.of("Zoë", "Ann")) {
+      caller.callSuccessfully(
+          "POST", "/messages", JSON.writeValueAsString(Map.of("key", "k", "payload", payload)));
+    }
+    openStream(caller.token(), "payloads/gps");
+
+    browser.findElement("#dead-letters input").sendKeys("Zoë");
+
+    browser.waitForText("#dead-letters .pager", "1 to 1 of 1 that match, among 2");
+  }
+
+  @Test
+  void longTenantNameFitsAPhone() throws Exception {
+    String tenant = "w".repeat(60);
+    openStream(createTenant(tenant).token(), tenant + "/gps");
+    browser.waitForText("#modules", "echo");
+    browser.setScreenWidth(360);
+    try {
+      assertThat((Long) browser.evaluate("document.documentElement.scrollWidth"))
+          .isLessThanOrEqualTo(360);
+    } finally {
+      browser.setScreenWidth(1400);
+    }
+  }
+
   private static void deployTrappingModule(String tenant) throws Exception {
     try (PawlClient client = cluster.connect()) {
       client
@@ -599,6 +736,6 @@ class ConsoleTest extends HttpTestBase {
     }
     browser.openPage(operator.getNodeUrl() + "/");
     browser.findElement("#token").sendKeys(token, Keys.ENTER);
-    browser.findElement("#overview");
+    browser.findElement("#navigation");
   }
 }

@@ -115,7 +115,8 @@ class QueryWorkersTest implements Clock {
             .flatMap(
                 exponent ->
                     Stream.of(-2, -1, 0, 1)
-                        .map(offset -> BigInteger.TWO.pow(exponent).add(BigInteger.valueOf(offset))))
+                        .map(
+                            offset -> BigInteger.TWO.pow(exponent).add(BigInteger.valueOf(offset))))
             .flatMap(value -> Stream.of(value, value.negate()))
             .filter(value -> value.bitLength() <= (value.signum() < 0 ? 63 : 64))
             .toList();
