@@ -9,4 +9,10 @@ public interface PeerTransport {
 
   /** Takes ownership of {@code frame}, and sends or drops it without blocking or calling back. */
   void send(int nodeId, byte[] frame);
+
+  /**
+   * Discards the frames of all loops that wait for {@code nodeId}, and reports a disconnect on both
+   * nodes. It neither blocks nor calls back. A transport that queues nothing may ignore it.
+   */
+  default void resetConnection(int nodeId) {}
 }

@@ -4,6 +4,7 @@ import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.PeerGreeting.Side;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,11 +76,12 @@ final class Peer {
     }
   }
 
-  /** Any thread may call it. */
+  /** Any thread may call it. The kernel, too, discards what it has not sent yet. */
   void disconnect(String reason) {
     ioThread.execute(
         () -> {
-          if (connection != null) {
+          if (connection != null && connection.getChannel().isOpen()) {
+            connection.getChannel().config().setOption(ChannelOption.SO_LINGER, 0);
             connection.abort(reason);
           }
         });

@@ -94,10 +94,21 @@ public final class Transport implements AutoCloseable {
   }
 
   public PeerTransport createPeerTransport(int loopIndex) {
-    return (nodeId, frame) -> {
-      Peer peer = peers.get(nodeId);
-      if (peer != null) {
-        peer.send(loopIndex, getHandler().getClusterId(), frame);
+    return new PeerTransport() {
+      @Override
+      public void send(int nodeId, byte[] frame) {
+        Peer peer = peers.get(nodeId);
+        if (peer != null) {
+          peer.send(loopIndex, getHandler().getClusterId(), frame);
+        }
+      }
+
+      @Override
+      public void resetConnection(int nodeId) {
+        Peer peer = peers.get(nodeId);
+        if (peer != null) {
+          peer.disconnect("the link is too slow for the frames that wait for it");
+        }
       }
     };
   }

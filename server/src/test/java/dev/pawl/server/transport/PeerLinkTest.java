@@ -105,6 +105,21 @@ class PeerLinkTest {
   }
 
   @Test
+  void resetIsReportedOnBothNodesAndLaterFramesArrive() throws Exception {
+    TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
+    sendFrame(sender, receiver);
+    takeNext(receiver.peerFrames);
+
+    sender.transport.createPeerTransport(0).resetConnection(2);
+
+    assertThat(takeNext(sender.disconnectedNodeIds)).isEqualTo(2);
+    assertThat(takeNext(receiver.disconnectedNodeIds)).isEqualTo(1);
+    sendFrame(sender, receiver);
+    assertThat(takeNext(receiver.peerFrames).frame()).isEqualTo(FRAME);
+  }
+
+  @Test
   void newAddressEndsTheConnectionToTheOldOne() throws Exception {
     TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
     TestNode old = startNode(2, SECRET, null, LOOP_COUNT);
