@@ -1,5 +1,6 @@
 package dev.pawl.control.node;
 
+import dev.pawl.replication.Replica;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.Mutation;
@@ -42,6 +43,24 @@ public final class CatalogCopy {
     boolean isFinished;
   }
 
+  /** Passes on the first success of two attempts, or else their failure. */
+  private static final class FirstSuccess implements Consumer<Boolean> {
+    private final Consumer<Boolean> callback;
+    private int pendingCount = 2;
+
+    FirstSuccess(Consumer<Boolean> callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public void accept(Boolean isSuccess) {
+      if (--pendingCount == 0 || (isSuccess && pendingCount > 0)) {
+        pendingCount = 0;
+        callback.accept(isSuccess);
+      }
+    }
+  }
+
   private record Waiter(long version, Consumer<Boolean> callback) {}
 
   private final int nodeId;
@@ -49,6 +68,7 @@ public final class CatalogCopy {
   private final Timers timers;
   private final Consumer<List<Mutation>> onChanged;
   private final LeaderLink leaderLink;
+  private final VersionPoll versionPoll;
   private final List<Waiter> waiters = new ArrayList<>();
   private volatile Catalog catalog = Catalog.EMPTY;
   private volatile boolean isTrusted;
@@ -69,6 +89,7 @@ public final class CatalogCopy {
     this.timers = timers;
     this.onChanged = onChanged;
     leaderLink = new LeaderLink(nodeId, timers);
+    versionPoll = new VersionPoll(nodeId, this, peers, timers);
   }
 
   public Catalog getCatalog() {
@@ -192,6 +213,18 @@ public final class CatalogCopy {
   public void sync(Consumer<Boolean> callback) {
     next.callbacks.add(callback);
     startSync();
+  }
+
+  /** Like {@link #sync}, but while this node hears no leader, a {@link VersionPoll} suffices. */
+  public void syncWithLeaderOrPeers(Consumer<Boolean> callback) {
+    if (leaderLink.getHeardLeaderId() != Replica.NO_NODE) {
+      sync(callback);
+    } else {
+      // A peer may still relay the call to a leader.
+      FirstSuccess result = new FirstSuccess(callback);
+      sync(result);
+      versionPoll.confirmCopy(result);
+    }
   }
 
   /** Tells {@code callback} whether the copy has reached {@code version} within the timeout. */

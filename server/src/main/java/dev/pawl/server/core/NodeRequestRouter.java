@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.control.bootstrap.AddressProposals;
 import dev.pawl.control.bootstrap.ClusterBootstrap;
@@ -127,8 +128,8 @@ final class NodeRequestRouter {
       case Ping _ -> responder.reply(new Done());
       case GetRouting(boolean needsEveryPartition) -> {
         identities.requireRegisteredAddress();
-        if (needsEveryPartition && !catalogCopy.isTrusted()) {
-          responder.fail(ErrorCode.UNAVAILABLE, "this node has not caught up with the catalog");
+        if (needsEveryPartition) {
+          replyWithCurrentRouting(responder);
         } else {
           responder.reply(identities.createRouting(catalogCopy.getInitializedCatalog()));
         }
@@ -177,6 +178,25 @@ final class NodeRequestRouter {
     }
   }
 
+  private void replyWithCurrentRouting(Responder responder) {
+    if (!catalogCopy.isTrusted()) {
+      responder.fail(ErrorCode.UNAVAILABLE, "this node has not caught up with the catalog");
+      return;
+    }
+    catalogCopy.syncWithLeaderOrPeers(
+        isCaughtUp -> {
+          if (isCaughtUp) {
+            responder.reply(identities.createRouting(catalogCopy.getCatalog()));
+          } else {
+            responder.fail(
+                ErrorCode.UNAVAILABLE,
+                "this node cannot confirm the partition count, because it reaches neither the"
+                    + " catalog's leader nor a majority of each partition");
+          }
+        });
+  }
+
+  /** Clients cache {@link ErrorCode#NOT_FOUND}, so no later catalog may have such a stream. */
   private StreamDefinition findStream(Principal principal, int streamId) {
     Catalog catalog = catalogCopy.getInitializedCatalog();
     StreamDefinition stream = catalog.findStream(streamId);
@@ -184,10 +204,20 @@ final class NodeRequestRouter {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "this node's copy of the catalog has no stream with id " + streamId);
+    } else if (stream == null && isReservedByRestore(catalog, streamId)) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "an unfinished restore has reserved the stream id " + streamId);
     } else if (stream == null || !principal.canReach(stream)) {
       throw new PawlException(ErrorCode.NOT_FOUND, "there is no stream with id " + streamId);
     }
     return stream;
+  }
+
+  private static boolean isReservedByRestore(Catalog catalog, int streamId) {
+    RestoresRow restores = catalog.getRestores();
+    return restores.firstTenantId() != 0
+        && !restores.isPartlyDiscarded()
+        && catalog.isRestoring(streamId);
   }
 
   /**
