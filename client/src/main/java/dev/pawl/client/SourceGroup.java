@@ -72,6 +72,11 @@ public final class SourceGroup {
         .sum();
   }
 
+  /** Returns whether this open has seen a restore that a partition of {@code other} had not. */
+  public boolean hasLaterRestoreThan(SourceGroup other) {
+    return finishedStreamId > other.finishedStreamId;
+  }
+
   /**
    * Returns the source of a stream that the open covered. It returns null from the second call on,
    * since the marks may have moved, for a stream whose restore had not finished, and for one in a

@@ -1,5 +1,8 @@
 package dev.pawl.connectors.source;
 
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.ErrorCode;
+import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.NamedSource;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * a failure that of one stream. The source's thread calls it.
  */
 final class SourceOpener {
+  /** {@code group} has supplied {@code source}, and is {@code allStreams} or a later open. */
+  record OpenedSource(NamedSource source, SourceGroup group, SourceGroup allStreams) {}
+
   private final SourceContext context;
   private final String sourceName;
   private @Nullable CompletableFuture<SourceGroup> allStreams;
@@ -30,7 +36,7 @@ final class SourceOpener {
    *
    * @param isAfterFailure holds the stream's timers, since its records wait in every partition
    */
-  @Nullable CompletableFuture<NamedSource> tryOpen(int streamId, boolean isAfterFailure) {
+  @Nullable CompletableFuture<OpenedSource> tryOpen(int streamId, boolean isAfterFailure) {
     CompletableFuture<SourceGroup> group = allStreams;
     if (group == null) {
       allStreams = tryOpenGroup(PartitionRequest.ALL_STREAMS, /* isAfterFailure= */ false);
@@ -42,25 +48,38 @@ final class SourceOpener {
       return CompletableFuture.failedFuture(group.exceptionNow());
     }
     StreamRouting routing = context.client().getStreamRouting(streamId);
-    NamedSource source = group.resultNow().takeSource(routing);
+    SourceGroup all = group.resultNow();
+    NamedSource source = all.takeSource(routing);
     if (source != null) {
-      return CompletableFuture.completedFuture(source);
+      return CompletableFuture.completedFuture(new OpenedSource(source, all, all));
     }
     CompletableFuture<SourceGroup> oneStream = tryOpenGroup(streamId, isAfterFailure);
     return oneStream == null
         ? null
-        : oneStream.thenApply(opened -> requireNonNull(opened.takeSource(routing)));
+        : oneStream.thenApply(
+            opened -> new OpenedSource(requireNonNull(opened.takeSource(routing)), opened, all));
   }
 
   /**
-   * Returns the {@link HistoryMonitor history id} that a source of {@link #tryOpen} has seen. A
-   * change outside its stream's partitions is left to the monitor, which replaces this opener.
+   * Returns the {@link HistoryMonitor history id} that {@code opened} has seen. A loss outside its
+   * stream's partitions is left to the monitor, which replaces this opener.
+   *
+   * <p>Only the original partitions count restores, and the stream may be in none of them. So after
+   * a restore this throws, and the next {@link #tryOpen} asks every partition again.
    */
-  long computeHistoryId(NamedSource source) {
+  long computeHistoryId(OpenedSource opened) {
+    if (opened.group().hasLaterRestoreThan(opened.allStreams())) {
+      if (allStreams != null
+          && allStreams.state() == Future.State.SUCCESS
+          && allStreams.resultNow().equals(opened.allStreams())) {
+        allStreams = null;
+      }
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "a restore has finished since the source was opened");
+    }
+    NamedSource source = opened.source();
     return source.getMarks().stream().mapToLong(SourceMark::historyEpoch).sum()
-        + requireNonNull(allStreams)
-            .resultNow()
-            .sumOtherHistoryEpochs(source.getRouting().slices());
+        + opened.allStreams().sumOtherHistoryEpochs(source.getRouting().slices());
   }
 
   private @Nullable CompletableFuture<SourceGroup> tryOpenGroup(

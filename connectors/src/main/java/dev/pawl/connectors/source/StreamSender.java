@@ -1,5 +1,6 @@
 package dev.pawl.connectors.source;
 
+import dev.pawl.connectors.source.SourceOpener.OpenedSource;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.NamedSource;
@@ -62,7 +63,7 @@ final class StreamSender {
 
   private record Resolved(RouteTarget target) implements State {}
 
-  private record Opening(RouteTarget target, CompletableFuture<NamedSource> source)
+  private record Opening(RouteTarget target, CompletableFuture<OpenedSource> source)
       implements State {}
 
   /** A namesake has no start, and only a member that still owns the partition can find it. */
@@ -264,14 +265,15 @@ final class StreamSender {
 
   private State openSource(Resolved resolved) {
     isStreamMissing = false;
-    CompletableFuture<NamedSource> source =
+    CompletableFuture<OpenedSource> source =
         opener.tryOpen(resolved.target().getStreamId(), isBackingOff());
     return source == null ? resolved : new Opening(resolved.target(), source);
   }
 
   private State checkMarks(Opening opening) {
-    NamedSource source = PawlClient.await(opening.source());
-    progress.checkMarks(route, source.getMarks(), opener.computeHistoryId(source));
+    OpenedSource opened = PawlClient.await(opening.source());
+    NamedSource source = opened.source();
+    progress.checkMarks(route, source.getMarks(), opener.computeHistoryId(opened));
     RouteTarget target = opening.target();
     SourceStart stored = findOwnStart(target);
     if (stored != null) {
