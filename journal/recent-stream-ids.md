@@ -10,3 +10,16 @@ the age is checked after the answer too. A read that overlaps a removal may stil
 
 At 1,000 reads/s on 2 CPUs, in single runs, a read went from 943 to 448 µs of server CPU, and its p50 from 2.6 to 0.7 ms. That includes the count of tasks in [active partitions](active-partitions.md). [Repeated runs](light-load.md#results) gave
 0.61 of release 0.2.0 in Java, and 0.70 over HTTP. The rest is the partition's own confirmation. A stream that is read less than once a second gains nothing. `StreamFinderTest` covers a replaced, a removed and an expired stream.
+
+## Every read has a lookup
+
+That second broke the promise of linearizable reads ([suspects/08](bugs/suspects-08.md)).
+
+| Option, on paper | Verdict |
+|---|---|
+| Delete the cache | Exact, but a read takes two round trips again, and each loads the catalog's loop |
+| Hold a stream before its removal | No cost per read. But a tenant's removal would hold all of its streams at once, and a removal beside a dead partition would need leases on the ids |
+| **Read the last id during the lookup, and keep the result only if they agree** | Chosen. One round trip, and no age |
+
+Reads of one name share the next lookup (`StreamLookups`), so a client has at most one in flight for it, whatever its rate. At a low rate, the CPU that the cache had saved is spent again.
+As for any lookup, a client that cannot reach the catalog's leader falls back on a node's copy and a partition, which may both lack a removal that has not succeeded yet.

@@ -44,7 +44,7 @@ public final class ClusterClient implements AutoCloseable {
 
   private final Duration timeout;
   private final Router router;
-  private final RecentStreamIds recentIds;
+  private final StreamLookups streamLookups;
   private final StreamFinder streamFinder;
   private final StreamResolver streamResolver;
   private final ClusterBinding binding;
@@ -60,8 +60,8 @@ public final class ClusterClient implements AutoCloseable {
     activeCalls = ConcurrentHashMap.newKeySet();
     isClosed = new AtomicBoolean();
     delegation = null;
-    recentIds = new RecentStreamIds(System::nanoTime);
-    streamFinder = new StreamFinder(this, recentIds, timeout);
+    streamLookups = new StreamLookups();
+    streamFinder = new StreamFinder(this, streamLookups, timeout);
     router =
         new Router(
             options,
@@ -79,8 +79,8 @@ public final class ClusterClient implements AutoCloseable {
     router = shared.router;
     streamResolver = shared.streamResolver;
     this.delegation = delegation;
-    recentIds = shared.recentIds;
-    streamFinder = new StreamFinder(this, recentIds, timeout);
+    streamLookups = shared.streamLookups;
+    streamFinder = new StreamFinder(this, streamLookups, timeout);
   }
 
   /** Connects, and waits up to {@code connectTimeout} for the routing table. */

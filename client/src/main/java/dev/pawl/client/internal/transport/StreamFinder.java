@@ -1,5 +1,7 @@
 package dev.pawl.client.internal.transport;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import static dev.pawl.client.internal.transport.Futures.await;
 import static java.util.Objects.requireNonNullElse;
 
@@ -33,70 +35,80 @@ public final class StreamFinder {
   private static final int BACKOFF_DIVISOR = 4;
 
   private final ClusterClient client;
-  private final RecentStreamIds recentIds;
+  private final StreamLookups lookups;
   private final Duration timeout;
 
   /** The index of the slice to ask next. It changes only when a partition does not answer. */
   private volatile int nextIndex;
 
-  public StreamFinder(ClusterClient client, RecentStreamIds recentIds, Duration timeout) {
+  public StreamFinder(ClusterClient client, StreamLookups lookups, Duration timeout) {
     this.client = client;
-    this.recentIds = recentIds;
+    this.lookups = lookups;
     this.timeout = timeout;
   }
 
   /**
-   * Returns the result of {@code read}, which must have no effect, for the stream's id. It first
-   * tries a recent id. Ids are never reused, and every partition refuses that of a removed stream
-   * before the removal, or the creation of a namesake, succeeds.
+   * Returns the result of {@code read}, which must have no effect, for the stream's id. It reads
+   * the name's last id during the lookup, and discards that result if the lookup gives another.
    */
   public <T> T readStream(String tenant, String stream, IntFunction<T> read) {
-    RecentStreamIds.Entry recent = recentIds.find(createName(tenant, stream));
-    if (recent == null) {
+    StreamLookups.Name name = createName(tenant, stream);
+    Integer lastId = lookups.findLastId(name);
+    if (lastId == null) {
       return read.apply(findStream(tenant, stream).id());
     }
+    CompletableFuture<StreamDefinition> lookup = lookups.shareLookup(name, () -> askLeader(name));
+    Supplier<T> outcome;
     try {
-      T result = read.apply(recent.streamId());
-      if (recentIds.isRecent(recent)) {
-        return result;
-      }
+      T result = read.apply(lastId);
+      outcome = () -> result;
     } catch (PawlException e) {
       if (Retries.isRetriable(e.getCode())) {
         throw e;
       }
-      int streamId = findStream(tenant, stream).id();
-      if (streamId == recent.streamId()) {
-        throw e;
-      }
-      return read.apply(streamId);
+      outcome =
+          () -> {
+            throw e;
+          };
     }
-    return read.apply(findStream(tenant, stream).id());
+    int streamId = finishLookup(name, lookup).id();
+    return streamId == lastId ? outcome.get() : read.apply(streamId);
   }
 
   public StreamDefinition findStream(String tenant, String stream) {
-    RecentStreamIds.Name name = createName(tenant, stream);
-    long startNanos = recentIds.readClockNanos();
+    StreamLookups.Name name = createName(tenant, stream);
+    return finishLookup(name, askLeader(name));
+  }
+
+  private StreamLookups.Name createName(String tenant, String stream) {
+    DelegatedToken delegation = client.findDelegation();
+    return new StreamLookups.Name(
+        delegation == null ? null : delegation.getTokenId(), tenant, stream);
+  }
+
+  private CompletableFuture<StreamDefinition> askLeader(StreamLookups.Name name) {
+    return client.call(
+        Routing.CATALOG_GROUP,
+        new DescribeStream(name.tenant(), name.stream()),
+        client.extendTimeout(LEADER_TIMEOUT));
+  }
+
+  private StreamDefinition finishLookup(
+      StreamLookups.Name name, CompletableFuture<StreamDefinition> leaderAnswer) {
     try {
-      StreamDefinition found = fetchStream(tenant, stream);
-      recentIds.add(name, new RecentStreamIds.Entry(found.id(), startNanos));
+      StreamDefinition found = fetchStream(name.tenant(), name.stream(), leaderAnswer);
+      lookups.setLastId(name, found.id());
       return found;
     } catch (PawlException e) {
-      recentIds.remove(name);
+      lookups.removeLastId(name);
       throw e;
     }
   }
 
-  private RecentStreamIds.Name createName(String tenant, String stream) {
-    DelegatedToken delegation = client.findDelegation();
-    return new RecentStreamIds.Name(
-        delegation == null ? null : delegation.getTokenId(), tenant, stream);
-  }
-
-  private StreamDefinition fetchStream(String tenant, String stream) {
-    DescribeStream describe = new DescribeStream(tenant, stream);
+  private StreamDefinition fetchStream(
+      String tenant, String stream, CompletableFuture<StreamDefinition> leaderAnswer) {
     try {
-      return await(
-          client.call(Routing.CATALOG_GROUP, describe, client.extendTimeout(LEADER_TIMEOUT)));
+      return await(leaderAnswer);
     } catch (PawlException e) {
       if (!Retries.isRetriable(e.getCode())) {
         throw e;
@@ -111,7 +123,7 @@ public final class StreamFinder {
       }
     }
     // Only the leader can say that no stream has the name.
-    return await(client.call(Routing.CATALOG_GROUP, describe));
+    return await(client.call(Routing.CATALOG_GROUP, new DescribeStream(tenant, stream)));
   }
 
   /** Returns all partitions in a cluster without slices, and while the catalog has no leader. */

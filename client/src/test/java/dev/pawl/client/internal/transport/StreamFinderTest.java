@@ -1,5 +1,9 @@
 package dev.pawl.client.internal.transport;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,71 +43,62 @@ class StreamFinderTest extends FakeClusterTestBase {
     finderClient.close();
   }
 
+  /** The reads stand for a partition that has not learned of a removal, and still answers. */
   @Test
-  void readsShareOneLookupUntilTheStreamIsReplaced() {
-    AtomicInteger currentId = new AtomicInteger(1);
-    AtomicInteger lookupCount = new AtomicInteger();
-    cluster.lookupScript =
-        request -> {
-          lookupCount.incrementAndGet();
-          return FakeCluster.createStream(currentId.get());
-        };
-    IntFunction<Integer> read =
-        streamId -> {
-          if (streamId != currentId.get()) {
-            throw new PawlException(ErrorCode.NOT_FOUND, "there is no stream with id " + streamId);
-          }
-          return streamId;
-        };
-    StreamFinder finder = createFinder(() -> 0);
-
-    assertThat(finder.readStream("tenant", "stream", read)).isEqualTo(1);
-    assertThat(finder.readStream("tenant", "stream", read)).isEqualTo(1);
-    assertThat(lookupCount).hasValue(1);
-    currentId.set(2);
-    assertThat(finder.readStream("tenant", "stream", read)).isEqualTo(2);
-    assertThat(finder.readStream("tenant", "stream", read)).isEqualTo(2);
-    assertThat(lookupCount).hasValue(2);
-  }
-
-  /** The reads stand for a partition that has missed the removal, and still answers for id 1. */
-  @Test
-  void idThatExpiresBeforeOrDuringAReadIsLookedUpAgain() {
-    AtomicLong nowNanos = new AtomicLong();
-    StreamFinder finder = createFinder(nowNanos::get);
-    finder.findStream("tenant", "stream");
+  void readReturnsNothingOfAStreamThatTheCatalogHasRemovedOrReplaced() {
+    finderClient.findStream("tenant", "stream");
 
     cluster.lookupScript = request -> FakeCluster.createStream(2);
-    nowNanos.addAndGet(RecentStreamIds.MAX_AGE_NANOS);
-    int expiredResult = finder.readStream("tenant", "stream", streamId -> streamId);
-    assertThat(expiredResult).isEqualTo(2);
+    int readId = finderClient.readStream("tenant", "stream", streamId -> streamId);
+    assertThat(readId).isEqualTo(2);
 
-    cluster.lookupScript = request -> FakeCluster.createStream(3);
-    IntFunction<Integer> slowRead =
-        streamId -> {
-          nowNanos.addAndGet(RecentStreamIds.MAX_AGE_NANOS);
-          return streamId;
-        };
-    assertThat(finder.readStream("tenant", "stream", slowRead)).isEqualTo(3);
-  }
-
-  @Test
-  void readDoesNotReachAStreamThatALookupHasFoundRemoved() {
-    StreamFinder finder = createFinder(() -> 0);
-    finder.findStream("tenant", "stream");
     cluster.lookupScript =
         request -> {
           throw new PawlException(ErrorCode.NOT_FOUND, "there is no such stream");
         };
-
-    assertThatThrownBy(() -> finder.findStream("tenant", "stream"))
-        .hasMessageContaining("no such stream");
-    assertThatThrownBy(() -> finder.readStream("tenant", "stream", streamId -> streamId))
+    assertThatThrownBy(() -> finderClient.readStream("tenant", "stream", streamId -> streamId))
         .hasMessageContaining("no such stream");
   }
 
-  private StreamFinder createFinder(LongSupplier clock) {
-    return new StreamFinder(finderClient, new RecentStreamIds(clock), Duration.ofSeconds(30));
+  @Test
+  void refusedReadOfAReplacedStreamIsRepeated() {
+    finderClient.findStream("tenant", "stream");
+    cluster.lookupScript = request -> FakeCluster.createStream(2);
+    List<Integer> readIds = new ArrayList<>();
+    IntFunction<Integer> read =
+        streamId -> {
+          readIds.add(streamId);
+          if (streamId == 1) {
+            throw new PawlException(ErrorCode.NOT_FOUND, "there is no stream with id 1");
+          }
+          return streamId;
+        };
+
+    assertThat(finderClient.readStream("tenant", "stream", read)).isEqualTo(2);
+    assertThat(finderClient.readStream("tenant", "stream", read)).isEqualTo(2);
+
+    assertThat(readIds).containsExactly(1, 2, 2);
+  }
+
+  @Test
+  void callersShareOnlyALookupThatStartsAfterThem() {
+    StreamLookups lookups = new StreamLookups();
+    StreamLookups.Name name = new StreamLookups.Name(null, "tenant", "stream");
+    List<CompletableFuture<StreamDefinition>> started = new ArrayList<>();
+    Supplier<CompletableFuture<StreamDefinition>> lookup =
+        () -> {
+          started.add(new CompletableFuture<>());
+          return started.get(started.size() - 1);
+        };
+
+    var results = Stream.generate(() -> lookups.shareLookup(name, lookup)).limit(3).toList();
+    started.get(0).complete(FakeCluster.createStream(1));
+    started.get(1).complete(FakeCluster.createStream(2));
+
+    assertThat(results).map(result -> result.join().id()).containsExactly(1, 2, 2);
+    assertThat(started).hasSize(2);
+    assertThat(lookups.shareLookup(name, lookup)).isNotDone();
+    assertThat(started).hasSize(3);
   }
 
   @Test
@@ -143,7 +138,7 @@ class StreamFinderTest extends FakeClusterTestBase {
           return new CheckedStream(FakeCluster.createStream(1));
         };
 
-    assertThat(createFinder(() -> 0).findStream("tenant", "stream").id()).isEqualTo(1);
+    assertThat(finderClient.findStream("tenant", "stream").id()).isEqualTo(1);
   }
 
   @Test
