@@ -264,9 +264,10 @@ def drain_spool(path):
         exit_process(traceback.format_exc())
 
 
-def connect_broker(reports):
+def connect_broker(reports, spool):
     """Returns a subscribed client that puts reports and markers into reports, in the broker's order."""
     subscribed = threading.Event()
+    had_retained_reports = spool.has_retained_reports()
 
     def on_connect(client, _data, flags, reason_code, _properties):
         if reason_code.is_failure:
@@ -285,6 +286,8 @@ def connect_broker(reports):
     client = mqtt.Client(
         mqtt.CallbackAPIVersion.VERSION2, "pawl-bridge", clean_session=False, manual_ack=True
     )
+    # CONNECT may create a session, which a process that ends at once could not record.
+    client.on_socket_open = lambda *_: spool.set_has_retained_reports(False)
     client.on_connect = on_connect
     client.on_subscribe = on_subscribe
     client.on_message = lambda _client, _data, report: reports.put(report)
@@ -293,6 +296,7 @@ def connect_broker(reports):
     client.connect(os.environ.get("MQTT_HOST", "127.0.0.1"), int(os.environ["MQTT_PORT"]))
     client.loop_start()
     subscribed.wait()
+    spool.set_has_retained_reports(had_retained_reports and client.user_data_get())
     return client
 
 
@@ -310,17 +314,22 @@ def take_batch(reports):
 def copy_reports(client, reports, spool):
     binder = StreamBinder(client, spool)
     binder.refresh_saved_ids()
+    # Each subscription makes the broker repeat retained reports. This marker follows the last one.
+    skips_retained, retained_marker = spool.has_retained_reports(), uuid.uuid4().hex.encode()
+    if not skips_retained:
+        client.publish(MARKER_TOPIC, retained_marker, qos=1)
     print("subscribed", flush=True)
     refresh_time = time.monotonic()
     while True:
         batch = take_batch(reports)
-        # Each subscription makes the broker repeat retained reports, which a session has had already.
-        new_items = [item for item in batch if not (item.retain and client.user_data_get())]
+        new_items = [item for item in batch if not (item.retain and skips_retained)]
         deliver_reports([item for item in new_items if item.topic != MARKER_TOPIC], spool, binder)
         for report in batch:
             client.ack(report.mid, report.qos)
         if batch and batch[-1].topic == MARKER_TOPIC:
             binder.apply_marker(batch[-1].payload)
+            if batch[-1].payload == retained_marker:
+                spool.set_has_retained_reports(True)
         if time.monotonic() - refresh_time >= ID_REFRESH_SECONDS:
             binder.refresh_saved_ids()
             refresh_time = time.monotonic()
@@ -331,7 +340,7 @@ def run_bridge():
     threading.Thread(target=drain_spool, args=(get_spool_path(),), daemon=True).start()
     # The broker's limit on unacknowledged messages bounds this queue.
     reports = queue.SimpleQueue()
-    copy_reports(connect_broker(reports), reports, spool)
+    copy_reports(connect_broker(reports, spool), reports, spool)
 
 
 if __name__ == "__main__":

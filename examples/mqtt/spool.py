@@ -11,6 +11,7 @@ CREATE TABLE IF NOT EXISTS messages (
     stream TEXT, end_offset INTEGER, json TEXT, PRIMARY KEY (stream, end_offset));
 CREATE TABLE IF NOT EXISTS streams (stream TEXT PRIMARY KEY, id INTEGER);
 CREATE TABLE IF NOT EXISTS rejected (topic TEXT, payload BLOB, reason TEXT);
+CREATE TABLE IF NOT EXISTS flags (name TEXT PRIMARY KEY, value INTEGER);
 """
 
 
@@ -71,6 +72,15 @@ class Spool:
     def save_stream_id(self, stream, stream_id):
         if stream_id != self.find_stream_id(stream):
             self.connection.execute("REPLACE INTO streams VALUES (?, ?)", (stream, stream_id))
+
+    def has_retained_reports(self):
+        """Returns whether the retained reports that preceded the broker's session are all handled."""
+        query = "SELECT 1 FROM flags WHERE name = 'has_retained_reports' AND value"
+        return self.connection.execute(query).fetchone() is not None
+
+    def set_has_retained_reports(self, value):
+        with self.connection:
+            self.connection.execute("REPLACE INTO flags VALUES ('has_retained_reports', ?)", (value,))
 
     def add_rejected_report(self, topic, payload, reason):
         self.connection.execute("INSERT INTO rejected VALUES (?, ?, ?)", (topic, payload, reason))

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import os
+import queue
 import random
 import signal
 import socket
@@ -20,6 +21,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import bridge
+import paho.mqtt.client as mqtt
 import paho.mqtt.publish
 import rejected
 from spool import Spool
@@ -346,6 +348,50 @@ class BrokerTest(unittest.TestCase):
         self.publish_report("acme", 3)
         self.wait_until(lambda: (4, 0, 3) in self.pawl.applied)
         self.assertEqual(list(self.pawl.applied), [(1, 0, 1), (4, 0, 2), (4, 0, 3)])
+
+    def test_retained_reports_outlast_a_process_that_handled_none(self):
+        self.start_services(max_qos=1)
+        self.publish_report("acme", 1, retain=True)
+        self.create_session()
+        self.start_bridge()
+        self.wait_until(lambda: self.pawl.applied)
+
+    def test_retained_reports_are_sent_again_only_in_a_new_session(self):
+        self.start_services(max_qos=1)
+        self.publish_report("acme", 1, retain=True)
+        spool = self.open_spool()
+
+        def run_bridge(counter):
+            process = self.start_bridge()
+            self.assertEqual(process.stdout.readline(), "subscribed\n")
+            self.wait_until(spool.has_retained_reports)
+            self.publish_report("globex", counter)
+            self.wait_until(lambda: (2, 0, counter) in self.pawl.applied)
+            process.kill()
+            process.wait()
+
+        run_bridge(1)
+        self.pawl.recreate_stream("acme/gps")
+        run_bridge(2)
+        self.assertEqual(list_rejected_reports(spool), [])
+
+        self.create_session(clean_session=True)
+        with mock.patch.dict(os.environ, MQTT_PORT=str(self.port)):
+            client = bridge.connect_broker(queue.SimpleQueue(), spool)
+        client.on_disconnect = None
+        client.disconnect()
+        client.loop_stop()
+        self.assertFalse(spool.has_retained_reports())
+
+    def create_session(self, clean_session=False):
+        """Leaves the session of a bridge that has acknowledged nothing, or deletes it."""
+        client = mqtt.Client(
+            mqtt.CallbackAPIVersion.VERSION2, "pawl-bridge", clean_session=clean_session, manual_ack=True
+        )
+        client.on_subscribe = lambda *_: client.disconnect()
+        client.connect("127.0.0.1", self.port)
+        client.subscribe("fleet/+/+", 1)
+        client.loop_forever()
 
     def test_backlog_does_not_reach_a_namesake_or_wait_for_a_slow_stream(self):
         self.start_services(max_qos=1)
