@@ -130,7 +130,9 @@ final class OutputsCommand extends OutputScopeCommand {
 
   private void requireSafeDestination() throws IOException {
     boolean commitsPrinted = subscription != null && batchCommand == null;
-    if (commitsOnRead && !commitsPrinted) {
+    if (batchCommand != null && batchCommand.isBlank()) {
+      throw createUsageError("--exec must not be blank, since it would discard every batch");
+    } else if (commitsOnRead && !commitsPrinted) {
       throw createUsageError("--commit-on-read needs --subscription, and excludes --exec");
     } else if (commitsPrinted
         && !commitsOnRead

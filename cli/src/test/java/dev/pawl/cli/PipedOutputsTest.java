@@ -27,6 +27,19 @@ class PipedOutputsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void blankCommandCommitsNothing() throws IOException {
+    sendPayloads("truck", "a");
+
+    for (String command : List.of("", " ")) {
+      CommandResult result = run("outputs", stream, "--subscription=default", "--exec", command);
+      assertThat(result.exitStatus()).isEqualTo(2);
+      assertThat(result.err()).contains("--exec must not be blank");
+    }
+
+    assertThat(countUncommittedOutputs()).isEqualTo(1);
+  }
+
+  @Test
   void outputThatAnExitedReaderHasLeftIsNotCommitted() throws IOException, InterruptedException {
     sendPayloads("truck", "a");
 

@@ -55,6 +55,36 @@ class SendFilesTest extends ClientCommandsTestBase {
     assertThat(getState("van-1")).isEqualTo(BOTH_PAYLOADS);
   }
 
+  /** The row without a line break is the mark of its partition, unless its key comes again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesAfterARowThatWasSentAsCompleteAreSent(boolean repeatsKey) throws IOException {
+    Path first = writeFile("first.csv", "id,n\na,1");
+    String sentRows = repeatsKey ? "id,n\na,2\n" : "id,n\n";
+    String second = "--file=" + writeFile("second.csv", sentRows);
+    send(first, second, "--complete").assertSuccess();
+    writeFile("second.csv", sentRows + "b,3\n");
+    String third = "--file=" + writeFile("third.csv", "id,n\nb,4");
+
+    CommandResult result = send(first, second, third);
+
+    result.assertFailure("third.csv", "held back");
+    assertThat(getState("b")).isEqualTo("{\"id\":\"b\",\"n\":\"3\"}");
+    writeFile("third.csv", "id,n\nb,4\n");
+    CommandResult repeat = send(first, second, third).assertSuccess();
+    assertThat(repeat.out()).contains("1 applied");
+    assertThat(repeat.err()).doesNotContain("0.1.0");
+  }
+
+  @Test
+  void filesAfterARowThatIsHeldBackAreNotSent() throws IOException {
+    String second = "--file=" + writeFile("second.csv", "id,n\na,2\n");
+
+    send(writeFile("first.csv", "id,n\na,1"), second).assertFailure("first.csv", "held back");
+
+    run("instance", "get", module, "a").assertFailure("NOT_FOUND");
+  }
+
   @Test
   void deletingASourceFreesItsNameForAnotherInput() throws IOException {
     sendCsv(0, 50).assertSuccess();

@@ -54,6 +54,7 @@ public final class FileSequence {
     private RowReader current;
     private long lineOffset;
     private long lastSequence;
+    private boolean hasIncompleteRow;
 
     Reader(Opener opener) throws IOException {
       this.opener = opener;
@@ -69,14 +70,17 @@ public final class FileSequence {
     public @Nullable InputRow readRow() throws IOException {
       try {
         InputRow row;
-        while ((row = current.readRow()) == null && remainingFiles.hasNext()) {
+        while ((row = hasIncompleteRow ? null : current.readRow()) == null
+            && remainingFiles.hasNext()) {
           current.close();
+          hasIncompleteRow = false;
           file = remainingFiles.next();
           lineOffset = lastSequence;
           current = openFile();
         }
         return addLineOffset(row);
       } catch (IncompleteRowException e) {
+        hasIncompleteRow = true;
         throw new IncompleteRowException(
             describeFile(file) + e.getMessage(), addLineOffset(e.findRow()));
       } catch (PawlException e) {

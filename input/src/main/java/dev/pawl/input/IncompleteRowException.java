@@ -2,7 +2,11 @@ package dev.pawl.input;
 
 import org.jspecify.annotations.Nullable;
 
-/** The input ends inside a row, which its writer may still extend. Every earlier row was read. */
+/**
+ * A file ends inside a row, which its writer may still extend. Every earlier row was read. A caller
+ * that accepts the row may go on reading, and gets the rows of the next file of a {@link
+ * FileSequence}.
+ */
 public final class IncompleteRowException extends RuntimeException {
   private final transient @Nullable InputRow row;
 

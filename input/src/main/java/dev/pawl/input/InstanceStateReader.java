@@ -1,5 +1,6 @@
 package dev.pawl.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -48,7 +49,7 @@ public final class InstanceStateReader {
   public static long readAll(
       InputStream input, boolean overwrites, ObjLongConsumer<InstanceState> action)
       throws IOException {
-    try (JsonParser parser = FACTORY.createParser(input)) {
+    try (JsonParser parser = createParser(input)) {
       long count = 0;
       for (Line line; (line = readNext(parser, overwrites, null)) != null; count++) {
         action.accept(line.state(), line.number());
@@ -60,7 +61,7 @@ public final class InstanceStateReader {
   /** Passes each state to {@code action} with its {@code timers}, which an import ignores. */
   public static void readInstances(InputStream input, BiConsumer<InstanceState, List<Timer>> action)
       throws IOException {
-    try (JsonParser parser = FACTORY.createParser(input)) {
+    try (JsonParser parser = createParser(input)) {
       List<Timer> timers = new ArrayList<>();
       for (Line line;
           (line = readNext(parser, /* overwrites= */ true, timers)) != null;
@@ -68,6 +69,11 @@ public final class InstanceStateReader {
         action.accept(line.state(), List.copyOf(timers));
       }
     }
+  }
+
+  /** Jackson's own decoder accepts overlong forms, which would merge keys. */
+  private static JsonParser createParser(InputStream input) throws IOException {
+    return FACTORY.createParser(InputText.decode(input, UTF_8));
   }
 
   private static void readTimers(JsonParser parser, List<Timer> timers) throws IOException {
@@ -161,6 +167,9 @@ public final class InstanceStateReader {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "expected a JSON object with the strings key and state_base64");
+    } else if (!InputText.isValid(key)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "the key is not valid UTF-8, or has an unpaired surrogate");
     }
     InstanceState instance = new InstanceState(key, state, moduleVersion, etag);
     instance.checkSize();

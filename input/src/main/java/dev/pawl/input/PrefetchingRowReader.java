@@ -17,7 +17,7 @@ public final class PrefetchingRowReader implements RowReader {
   private static final int MAX_CHUNK_ROWS = 8192;
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
-  /** {@code failure} follows {@code rows}, and ends the input. */
+  /** {@code failure} follows {@code rows}. */
   private record Chunk(Queue<InputRow> rows, boolean isLast, @Nullable RuntimeException failure) {}
 
   private final RowReader source;
@@ -32,16 +32,25 @@ public final class PrefetchingRowReader implements RowReader {
 
   @Override
   public @Nullable InputRow readRow() {
-    if (chunk.rows().isEmpty() && !chunk.isLast()) {
+    if (chunk.rows().isEmpty() && chunk.failure() == null && !chunk.isLast()) {
       chunk = nextChunk.join();
-      if (!chunk.isLast()) {
-        nextChunk = CompletableFuture.supplyAsync(this::readChunk, executor);
+      if (!chunk.isLast() && chunk.failure() == null) {
+        prefetchChunk();
       }
     }
-    if (chunk.rows().isEmpty() && chunk.failure() != null) {
-      throw chunk.failure();
+    RuntimeException failure = chunk.failure();
+    if (chunk.rows().isEmpty() && failure != null) {
+      if (!chunk.isLast()) {
+        chunk = new Chunk(chunk.rows(), false, null);
+        prefetchChunk();
+      }
+      throw failure;
     }
     return chunk.rows().poll();
+  }
+
+  private void prefetchChunk() {
+    nextChunk = CompletableFuture.supplyAsync(this::readChunk, executor);
   }
 
   @Override
@@ -64,6 +73,8 @@ public final class PrefetchingRowReader implements RowReader {
       return new Chunk(rows, false, null);
     } catch (IOException e) {
       return new Chunk(rows, true, new UncheckedIOException(e));
+    } catch (IncompleteRowException e) {
+      return new Chunk(rows, false, e);
     } catch (RuntimeException e) {
       return new Chunk(rows, true, e);
     }

@@ -1,5 +1,7 @@
 package dev.pawl.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +10,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InstanceStateReaderTest {
+  /** An overlong digit, an overlong letter, a surrogate pair in CESU-8, and a truncated character. */
+  @ParameterizedTest
+  @ValueSource(strings = {"c0b1", "e081a1", "eda0bdedb880", "c3"})
+  void refusesAKeyThatIsNotUtf8(String hexBytes) {
+    String key = "bus-" + new String(HexFormat.of().parseHex(hexBytes), ISO_8859_1);
+    byte[] lines =
+        "{\"key\":\"a\",\"state_base64\":\"\"}\n{\"key\":\"%s\",\"state_base64\":\"\"}"
+            .formatted(key)
+            .getBytes(ISO_8859_1);
+
+    assertThatThrownBy(
+            () -> InstanceStateReader.readAll(new ByteArrayInputStream(lines), false, (_, _) -> {}))
+        .hasMessageContainingAll("line 2", "UTF-8");
+    assertThatThrownBy(
+            () -> InstanceStateReader.readInstances(new ByteArrayInputStream(lines), (_, _) -> {}))
+        .hasMessageContainingAll("line 2", "UTF-8");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"ETag", " etag", "if_etag", "ifEtag"})
   void refusesAConditionUnderAnotherName(String name) {

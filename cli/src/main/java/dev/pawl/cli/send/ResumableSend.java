@@ -33,8 +33,6 @@ final class ResumableSend {
   private final PacedBuffer buffer;
   private final CRC32C runningChecksum = new CRC32C();
 
-  private boolean isAtEnd;
-
   ResumableSend(Producer producer, int streamId, String sourceName, PacedBuffer buffer) {
     this.sourceName = sourceName;
 
@@ -46,14 +44,13 @@ final class ResumableSend {
   /** May be called again with another reader, if the input did not match the marks. */
   void sendAll(RowReader reader) throws IOException {
     runningChecksum.reset();
-    isAtEnd = false;
     try (HeldRows heldRows = new HeldRows()) {
       verifyMarks(reader, heldRows);
       if (!heldRows.sendAll(this::sendRow)) {
         return;
       }
     }
-    for (InputRow row; !isAtEnd && (row = reader.readRow()) != null; ) {
+    for (InputRow row; (row = reader.readRow()) != null; ) {
       if (!sendRow(row, addChecksum(row))) {
         return;
       }
@@ -82,7 +79,7 @@ final class ResumableSend {
         .forEach(unmatchedMarks::add);
     long appliedCount = 0;
     for (MarkedMessage nextMark; (nextMark = unmatchedMarks.peek()) != null; ) {
-      InputRow row = readMarkedRow(reader, nextMark);
+      InputRow row = readMarkedRow(reader);
       if (row == null) {
         throw createMismatch("ends before line " + nextMark.sequence() + " of");
       }
@@ -109,15 +106,15 @@ final class ResumableSend {
             .anyMatch(filter -> filter.coversMessage(keyHash, row.sequence()));
   }
 
-  /** A last row with no line break counts if an earlier run has sent it as complete. */
-  private @Nullable InputRow readMarkedRow(RowReader reader, MarkedMessage mark)
-      throws IOException {
+  /**
+   * An earlier run has sent the rows up to the last mark, so one with no line break was sent as
+   * complete. The checksums show whether it is the same row.
+   */
+  private static @Nullable InputRow readMarkedRow(RowReader reader) throws IOException {
     try {
       return reader.readRow();
     } catch (IncompleteRowException e) {
-      isAtEnd = true;
-      InputRow row = e.findRow();
-      return row != null && row.sequence() == mark.sequence() ? row : null;
+      return e.findRow();
     }
   }
 

@@ -70,7 +70,8 @@ final class MessageParser {
   static List<String> parseStreamPaths(byte[] body) {
     String expected = "the body must be a JSON array of at most " + MAX_MESSAGES + " strings";
     List<String> paths = new ArrayList<>();
-    try (JsonParser parser = FACTORY.createParser(body)) {
+    try (JsonParser parser =
+        FACTORY.createParser(InputText.decode(new ByteArrayInputStream(body), UTF_8))) {
       if (parser.nextToken() == JsonToken.START_ARRAY) {
         while (parser.nextToken() == JsonToken.VALUE_STRING && paths.size() < MAX_MESSAGES) {
           paths.add(parser.getText());
