@@ -1,16 +1,18 @@
 package dev.pawl.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.util.HexFormat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InstanceStateReaderTest {
-  /** An overlong digit, an overlong letter, a surrogate pair in CESU-8, and a truncated character. */
+  /**
+   * An overlong digit, an overlong letter, a surrogate pair in CESU-8, and a truncated character.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"c0b1", "e081a1", "eda0bdedb880", "c3"})
   void refusesAKeyThatIsNotUtf8(String hexBytes) {

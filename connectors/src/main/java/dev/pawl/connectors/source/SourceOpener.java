@@ -1,16 +1,16 @@
 package dev.pawl.connectors.source;
 
-import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.ErrorCode;
-import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.NamedSource;
 import dev.pawl.client.SourceGroup;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.routing.StreamRouting;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 

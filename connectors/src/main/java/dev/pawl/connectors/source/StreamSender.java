@@ -1,6 +1,5 @@
 package dev.pawl.connectors.source;
 
-import dev.pawl.connectors.source.SourceOpener.OpenedSource;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.NamedSource;
@@ -10,6 +9,7 @@ import dev.pawl.client.SendStatus;
 import dev.pawl.connectors.kafka.LogPosition;
 import dev.pawl.connectors.kafka.Route;
 import dev.pawl.connectors.position.PartitionProgress;
+import dev.pawl.connectors.source.SourceOpener.OpenedSource;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.CatalogRequest.RouteTarget;
 import dev.pawl.protocol.CatalogRequest.SetSourceStart;

@@ -1,6 +1,5 @@
 package dev.pawl.control.node;
 
-import dev.pawl.replication.Replica;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.Mutation;
@@ -15,6 +14,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
+import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

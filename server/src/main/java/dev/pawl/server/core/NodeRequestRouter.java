@@ -1,10 +1,10 @@
 package dev.pawl.server.core;
 
-import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.blob.NodeBlobs;
 import dev.pawl.control.bootstrap.AddressProposals;
 import dev.pawl.control.bootstrap.ClusterBootstrap;
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.ClockService;

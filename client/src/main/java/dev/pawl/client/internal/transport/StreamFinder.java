@@ -1,7 +1,5 @@
 package dev.pawl.client.internal.transport;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import static dev.pawl.client.internal.transport.Futures.await;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,7 +17,9 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.values.ClusterFeature;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Resolves a stream's name, also while the catalog has no leader. Thread-safe.
