@@ -1,5 +1,7 @@
 package dev.pawl.client.internal.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.StreamDefinition;
 import java.util.HashMap;
 import java.util.Map;
@@ -68,7 +70,7 @@ public final class StreamLookups {
             (stream, error) -> {
               startNextLookup(name);
               if (error == null) {
-                result.complete(stream);
+                result.complete(requireNonNull(stream));
               } else {
                 result.completeExceptionally(error);
               }
