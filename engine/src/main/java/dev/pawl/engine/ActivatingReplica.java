@@ -1,5 +1,7 @@
 package dev.pawl.engine;
 
+import dev.pawl.engine.schedule.GuardContext;
+import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.quorum.HistoryEpochs;
@@ -12,12 +14,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@code activation} before each callback of {@code replica} and of its store, so that no
- * feature has to ask for the turn that follows one.
+ * feature has to ask for the turn that follows one. A read of history continues under the {@link
+ * RequestGuard} of the step that started it.
  */
-record ActivatingReplica(Replica replica, Runnable activation) implements Replica, StoreReader {
+record ActivatingReplica(Replica replica, Runnable activation, GuardContext guards)
+    implements Replica, StoreReader {
   private record ActivatingAction(GatedAction action, Runnable activation) implements GatedAction {
     @Override
     public void onCommitted() {
@@ -54,18 +59,30 @@ record ActivatingReplica(Replica replica, Runnable activation) implements Replic
 
   @Override
   public void findHistoryStarts(Consumer<IntToLongFunction> callback) {
-    replica.findHistoryStarts(wrapCallback(callback));
+    RequestGuard guard = guards.findCurrentGuard();
+    replica.findHistoryStarts(starts -> runCompletion(guard, () -> callback.accept(starts)));
   }
 
   @Override
   public void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone) {
-    replica.readHistory(fromIndex, visitor, wrapCompletion(onDone));
+    RequestGuard guard = guards.findCurrentGuard();
+    GuardedVisitor guarded = new GuardedVisitor(visitor);
+    Runnable completion =
+        () -> {
+          guarded.rethrowError();
+          onDone.run();
+        };
+    replica.readHistory(fromIndex, guarded, () -> runCompletion(guard, completion));
   }
 
   @Override
   public void fetchCommands(
       List<LogPosition> positions, Predicate<byte[]> consumer, Runnable onDone) {
-    replica.fetchCommands(positions, consumer, wrapCompletion(onDone));
+    RequestGuard guard = guards.findCurrentGuard();
+    replica.fetchCommands(
+        positions,
+        guard == null ? consumer : payload -> guard.tryRunStep(() -> consumer.test(payload), false),
+        () -> runCompletion(guard, onDone));
   }
 
   private <T> Consumer<T> wrapCallback(Consumer<T> callback) {
@@ -75,11 +92,13 @@ record ActivatingReplica(Replica replica, Runnable activation) implements Replic
     };
   }
 
-  private Runnable wrapCompletion(Runnable onDone) {
-    return () -> {
-      activation.run();
-      onDone.run();
-    };
+  private void runCompletion(@Nullable RequestGuard guard, Runnable completion) {
+    activation.run();
+    if (guard == null) {
+      completion.run();
+    } else {
+      guard.tryRunStep(completion);
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.Replica;
@@ -54,9 +55,12 @@ public final class Engine implements StateMachine.Factory {
       GuestRuntime runtime,
       ModuleProvider modules,
       ForwardTransport transport,
-      QueryEvaluator queryEvaluator) {
+      QueryEvaluator queryEvaluator,
+      RequestErrors errors) {
     this.config = config;
-    loop = LoopServices.create(clock, random, runtime, modules, transport, queryEvaluator, config);
+    loop =
+        LoopServices.create(
+            clock, random, runtime, modules, transport, queryEvaluator, errors, config);
     schedule = new TurnSchedule(clock.getMonotonicNanos());
   }
 

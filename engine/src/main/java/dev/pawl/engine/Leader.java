@@ -22,6 +22,8 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.RequestErrors;
+import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.Replica;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -40,6 +42,7 @@ final class Leader {
   private final WaitingWork waiting;
   private final LeaderReadiness readiness;
   private final RequestRouter requests;
+  private final RequestErrors errors;
   private final LeaderHooks hooks = new LeaderHooks();
 
   /** Whether blocked queues may be waiting for {@link LeaderReadiness#canRunCallbacks}. */
@@ -56,6 +59,7 @@ final class Leader {
     LoopServices loop = scope.loop();
     replica = scope.replica();
     scheduler = loop.scheduler();
+    errors = loop.guards().getErrors();
     log =
         new LeaderLog(
             replica,
@@ -78,7 +82,7 @@ final class Leader {
             scheduler,
             loop.budget(),
             loop.queueBudget());
-    requests = new RequestRouter(partitionId, state, log, loop.directory());
+    requests = new RequestRouter(partitionId, state, log, loop.directory(), loop.guards());
     RequestQueue requestQueue = new RequestQueue(waiting, readiness, loop.directory());
     LeaderScope term =
         new LeaderScope(
@@ -110,11 +114,21 @@ final class Leader {
       return;
     }
     runArrivedMessages(); // A request follows the messages that arrived before it.
-    Frames.Call call = Frames.decodeRequest(frame, session.getPrincipal());
+    Frames.Call call = decodeRequest(session, frame);
     if (call.request() instanceof PartitionRequest<?> request) {
       requests.onCall(session, Frames.getRequestId(frame), request, call.changeId());
     } else {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the request is not one for a partition");
+    }
+  }
+
+  private Frames.Call decodeRequest(ClientSession session, byte[] frame) {
+    try {
+      return Frames.decodeRequest(frame, session.getPrincipal());
+    } catch (MalformedDataException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw errors.reportError(e).toException();
     }
   }
 

@@ -57,7 +57,7 @@ final class Partition implements StateMachine {
       Consumer<Partition> onClosed) {
     this.id = id;
     slot = schedule.add(this);
-    replica = new ActivatingReplica(groupReplica, slot::activate);
+    replica = new ActivatingReplica(groupReplica, slot::activate, loop.guards());
     this.loop = loop;
     this.onClosed = onClosed;
     state =

@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A replica whose commits, store callbacks and flushes happen when the test says so. */
 final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor {
@@ -35,6 +36,13 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   private final Deque<Runnable> storeCallbacks = new ArrayDeque<>();
   private final Deque<Runnable> historyCallbacks = new ArrayDeque<>();
   boolean isHistoryPaused;
+
+  /** Runs before each read of a row or of an entry of the history. */
+  Runnable readListener = () -> {};
+
+  /** Replaces each payload that is fetched from a peer. */
+  UnaryOperator<byte[]> payloadFilter = payload -> payload;
+
   HistoryEpochs historyEpochs = HistoryEpochs.INITIAL;
   long historyStartIndex = 1;
   long damagedIndex = -1;
@@ -215,11 +223,24 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
         historyStartIndex > 1
             ? RecordCursor.readHeader(log.get((int) historyStartIndex - 1)).timeMillis() + 1
             : 0;
-    callback.accept(_ -> startMillis);
+    callback.accept(
+        _ -> {
+          readListener.run();
+          return startMillis;
+        });
   }
 
   @Override
   public void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone) {
+    try {
+      visitHistory(fromIndex, visitor);
+    } catch (RuntimeException e) {
+      visitor.onError(e);
+    }
+    historyCallbacks.add(onDone);
+  }
+
+  private void visitHistory(long fromIndex, GroupLog.HistoryVisitor visitor) {
     long index = fromIndex;
     while (index >= historyStartIndex
         && index != damagedIndex
@@ -229,10 +250,10 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     if (index == damagedIndex) {
       visitor.onDamage("entry " + index + " is damaged");
     }
-    historyCallbacks.add(onDone);
   }
 
   private LogEntry getLocalEntry(long index) {
+    readListener.run();
     byte[] payload = log.get((int) index - 1);
     if (!lacksInputs.test(index)) {
       return new LogEntry(index, 1, LogEntry.COMMAND, payload);
@@ -246,7 +267,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
       List<LogPosition> positions, Predicate<byte[]> consumer, Runnable onDone) {
     for (LogPosition position : positions) {
       if (position.index() == lostInputsIndex
-          || !consumer.test(log.get((int) position.index() - 1))) {
+          || !consumer.test(payloadFilter.apply(log.get((int) position.index() - 1)))) {
         break;
       }
     }
@@ -255,11 +276,13 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
 
   @Override
   public byte[] get(byte[] key) {
+    readListener.run();
     return rows.get(key);
   }
 
   @Override
   public List<KeyValue> scan(KeyRange range, int maxBytes) {
+    readListener.run();
     List<KeyValue> found = new ArrayList<>();
     long sizeBytes = 0;
     for (var row : rows.subMap(range.start(), range.end()).entrySet()) {

@@ -29,6 +29,7 @@ import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.frames.OrderTag;
 import dev.pawl.protocol.frames.SendResults;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.wire.WireWriter;
@@ -64,6 +65,11 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   Predicate<byte[]> isForwardFrameLost = _ -> false;
   private final Supplier<EngineConfig> configFactory;
   Runnable sliceListener = () -> {};
+  Runnable sessionListener = () -> {};
+  Consumer<RuntimeException> requestErrorListener =
+      error -> {
+        throw error;
+      };
   QueryEvaluator queryEvaluator;
   Principal principal = Principal.OPERATOR;
   long epochMillis = 1_800_000_000_000L;
@@ -164,7 +170,8 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
             guests,
             guests,
             this,
-            (tenantId, query) -> queryEvaluator.openSession(tenantId, query));
+            (tenantId, query) -> queryEvaluator.openSession(tenantId, query),
+            new RequestErrors(error -> requestErrorListener.accept(error)));
     created.setDefinitions(catalog);
     created.setRefusalReporter(reportedScopes::add);
     return created;
@@ -424,7 +431,14 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
 
   @Override
   public Principal getPrincipal() {
+    sessionListener.run();
     return principal;
+  }
+
+  @Override
+  public Failure reserveReply(long requestId, long sizeBytes) {
+    sessionListener.run();
+    return null;
   }
 
   @Override

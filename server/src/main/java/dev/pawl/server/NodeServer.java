@@ -412,6 +412,11 @@ public final class NodeServer implements AutoCloseable {
     }
 
     @Override
+    public void onRequestError(RuntimeException error) {
+      LOG.error("A request failed unexpectedly, and was answered with INTERNAL", error);
+    }
+
+    @Override
     public boolean hasQuarantinedData() {
       return storage.hasQuarantinedData();
     }

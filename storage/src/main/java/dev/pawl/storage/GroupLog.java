@@ -145,5 +145,10 @@ public interface GroupLog {
 
     /** Ends the visit because the next entry is retained, but damaged or unreadable. */
     void onDamage(String description);
+
+    /** Ends the visit because it, or this visitor, has thrown. By default, that stops the node. */
+    default void onError(RuntimeException error) {
+      throw error;
+    }
   }
 }

@@ -6,6 +6,7 @@ import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
@@ -75,7 +76,8 @@ public final class CatalogWriter {
     Runnable answer;
     try {
       Record result = query.apply(new Transaction(getCatalog()));
-      answer = () -> responder.reply(result);
+      byte[] reply = Frames.encodeReply(responder.requestId(), responder.groupId(), result);
+      answer = () -> responder.session().send(reply);
     } catch (PawlException e) {
       answer = () -> responder.fail(e.toFailure());
     }

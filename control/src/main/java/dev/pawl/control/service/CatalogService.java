@@ -95,6 +95,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.values.AuditEntry.Actor;
 import dev.pawl.protocol.values.ChangeId;
@@ -130,6 +131,7 @@ public final class CatalogService {
   private final BinaryRequests binaries;
   private final NodeProbe nodeProbe;
   private final Supplier<List<Candidate>> classifyNodes;
+  private final RequestErrors errors;
   private final RevisionRounds rounds;
   private final RevisionPropagator revisionPropagator;
   private final ChangeExecutor changes;
@@ -148,7 +150,9 @@ public final class CatalogService {
       ModuleValidator validator,
       BlobStager stager,
       NodeProbe nodeProbe,
-      Supplier<List<Candidate>> classifyNodes) {
+      Supplier<List<Candidate>> classifyNodes,
+      RequestErrors errors) {
+    this.errors = errors;
     this.classifyNodes = classifyNodes;
     this.writer = writer;
     this.peers = peers;
@@ -200,7 +204,8 @@ public final class CatalogService {
       binaries.getBinary(responder, sha256);
     } else if (changeId == null || !principal.hasRole(Principal.Role.ADMIN)) {
       // Only an administrator makes a change, or uses up the tenant's rate of changes with one.
-      writer.answerQuery(responder, transaction -> execute(transaction, responder, request));
+      writer.answerQuery(
+          responder, transaction -> runCommand(() -> execute(transaction, responder, request)));
     } else {
       Actor actor =
           new ChangeDescriber(writer.getCatalog()).findActor(responder.session().findTokenId());
@@ -230,7 +235,7 @@ public final class CatalogService {
     Transaction transaction = new Transaction(writer.getCatalog());
     Runnable answer;
     try {
-      Record result = execute(transaction, responder, request);
+      Record result = runCommand(() -> execute(transaction, responder, request));
       if (transaction.getSizeBytes() > 0) {
         Failure refusal =
             writer.hasCapacity()
@@ -607,12 +612,23 @@ public final class CatalogService {
     return trial;
   }
 
+  /** A command writes only its transaction, so any exception is a refusal that has no effect. */
+  private Record runCommand(Supplier<Record> command) {
+    try {
+      return command.get();
+    } catch (PawlException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw errors.reportError(e).toException();
+    }
+  }
+
   /** The command runs first, because it checks the token's scope. */
-  private static Function<Transaction, Record> excludeNamesakes(
+  private Function<Transaction, Record> excludeNamesakes(
       Attempt attempt, Function<Transaction, Record> command) {
     return transaction -> {
       Catalog before = transaction.getCatalog();
-      Record result = command.apply(transaction);
+      Record result = runCommand(() -> command.apply(transaction));
       StaleTargetCheck.requireOriginals(before, attempt.request(), attempt.changeId(), result);
       return result;
     };

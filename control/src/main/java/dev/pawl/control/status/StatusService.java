@@ -30,6 +30,7 @@ import dev.pawl.protocol.NodeStatus.BlobStatus;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus;
@@ -69,6 +70,7 @@ public final class StatusService {
   private final int maxClusterVersion;
   private final Supplier<BlobStatus> blobStatus;
   private final Supplier<List<String>> oldClients;
+  private final RequestErrors errors;
 
   public StatusService(
       NodeSpec self,
@@ -88,7 +90,9 @@ public final class StatusService {
       boolean hasQuarantinedData,
       int maxClusterVersion,
       Supplier<BlobStatus> blobStatus,
-      Supplier<List<String>> oldClients) {
+      Supplier<List<String>> oldClients,
+      RequestErrors errors) {
+    this.errors = errors;
     this.blobStatus = blobStatus;
     this.oldClients = oldClients;
     this.maxClusterVersion = maxClusterVersion;
@@ -112,7 +116,9 @@ public final class StatusService {
   public void getNodeStatus(Responder responder) {
     loops.gather(
         Reconciler::getReplicaStatuses,
-        statuses -> responder.reply(createNodeStatus(NodeReplicas.collect(catalogHost, statuses))));
+        statuses ->
+            replyOrFail(
+                responder, () -> createNodeStatus(NodeReplicas.collect(catalogHost, statuses))));
   }
 
   /**
@@ -157,10 +163,20 @@ public final class StatusService {
               catalog.getNodes().stream().map(NodeRow::getId).toList(),
               new GetNodeStatus(),
               statuses ->
-                  responder.reply(
-                      StatusSummary.summarize(
-                          catalog, membershipCheck.getSettledMembership(), statuses)))
+                  replyOrFail(
+                      responder,
+                      () ->
+                          StatusSummary.summarize(
+                              catalog, membershipCheck.getSettledMembership(), statuses)))
           .start(self.id(), timers, POLL_TIMEOUT_MILLIS);
+    }
+  }
+
+  private void replyOrFail(Responder responder, Supplier<Record> status) {
+    try {
+      responder.reply(status.get());
+    } catch (RuntimeException e) {
+      responder.fail(errors.reportError(e));
     }
   }
 

@@ -26,7 +26,8 @@ public final class BackupFeature implements Feature {
             scope.replica(),
             scope.state(),
             loop.directory(),
-            loop.scheduler());
+            loop.scheduler(),
+            loop.guards().getErrors());
     ReplicaHooks hooks = scope.hooks();
     hooks.turnStart.add((_, _) -> snapshot.closeIfExpired());
     hooks.frameHandlers.add(snapshot::tryServe);

@@ -6,6 +6,7 @@ import dev.pawl.engine.directory.LostVersions;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.rows.DeferredErrors;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.CutVersion;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
@@ -14,9 +15,10 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.SnapshotStore.SnapshotSource;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class BackupSnapshot {
   private final PartitionState state;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
+  private final RequestErrors errors;
   private long backupId;
   private long deadlineNanos;
   private @Nullable Runnable onTaken;
@@ -46,7 +49,9 @@ final class BackupSnapshot {
       Replica replica,
       PartitionState state,
       StreamDirectory directory,
-      Scheduler scheduler) {
+      Scheduler scheduler,
+      RequestErrors errors) {
+    this.errors = errors;
     this.partitionId = partitionId;
     this.replica = replica;
     this.state = state;
@@ -100,25 +105,33 @@ final class BackupSnapshot {
     }
     Request<?> request = Frames.decodeRequest(frame, session.getPrincipal()).request();
     long requestId = Frames.getRequestId(frame);
-    Consumer<Record> reply =
-        result -> session.send(Frames.encodeReply(requestId, partitionId, result));
     if (request instanceof ReadCut read && read.backupId() == backupId) {
       Failure refusal = session.reserveReply(requestId, MAX_PAGE_BYTES);
       if (refusal != null) {
         throw refusal.toException();
       }
       BackupReader rows = requireNonNull(reader);
-      snapshot.read(view -> rows.readPage(view, read.pageToken()), reply::accept);
+      snapshot.read(
+          DeferredErrors.wrapQuery(view -> rows.readPage(view, read.pageToken())),
+          page -> session.send(encodeAnswer(requestId, page)));
     } else if (request instanceof HoldCut hold && hold.backupId() == backupId) {
       if (!hold.isNeeded()) {
         close();
       }
-      reply.accept(new Done());
+      session.send(encodeAnswer(requestId, Done::new));
     } else {
       return false;
     }
     renew();
     return true;
+  }
+
+  private byte[] encodeAnswer(long requestId, Supplier<? extends Record> result) {
+    try {
+      return Frames.encodeReply(requestId, partitionId, result.get());
+    } catch (RuntimeException e) {
+      return Frames.encodeFailure(requestId, partitionId, errors.reportError(e));
+    }
   }
 
   private void renew() {

@@ -121,7 +121,7 @@ final class ErasureSweep {
           listed -> {
             RetainedLog.Page page = listed.select(cursor, PAGE_BYTES);
             retained.readKeys(
-                page.entries(), keys -> callback.accept(() -> removeErased(page, keys)));
+                page.entries(), keys -> callback.accept(() -> removeErased(page, keys.get())));
           };
       if (removalType == RecordType.REMOVE_OUTPUT) {
         retained.listOutputs(streamId, cursor, PAGE_COUNT, readKeys);

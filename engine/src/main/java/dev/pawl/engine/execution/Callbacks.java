@@ -90,21 +90,20 @@ public final class Callbacks {
     }
     if (Instances.isEmpty(instance)) {
       // There is nothing to convert, and an on_upgrade that reads the state would trap.
-      change(RecordType.ADOPT, stream, module, key, instance);
+      adoptVersion(stream, module, key, instance, targetVersion);
       return prepare(stream, module, key);
     }
     int resolvedVersion =
         LostVersions.resolveVersion(state, module.getDefinition(), version, targetVersion);
     if (resolvedVersion != version) {
-      change(RecordType.ADOPT, stream, module, key, instance, resolvedVersion);
+      adoptVersion(stream, module, key, instance, resolvedVersion);
       return prepare(stream, module, key);
     }
     switch (getNextStep(module, targetVersion, instance)) {
       case UpgradePlan.Stay _ -> {
         return awaitCode(module, version);
       }
-      case UpgradePlan.Adopt(int next) ->
-          change(RecordType.ADOPT, stream, module, key, instance, next);
+      case UpgradePlan.Adopt(int next) -> adoptVersion(stream, module, key, instance, next);
       case UpgradePlan.Convert(int next, int argument) -> {
         if (quotas.checkConversion(stream) != null) {
           return awaitCode(module, version);
@@ -116,13 +115,18 @@ public final class Callbacks {
             module,
             next,
             new Invocation().setEvent(Callback.UPGRADE, argument, key),
-            execution -> logUpgrade(stream, execution));
+            execution -> log.appendWholeChange(() -> logUpgrade(stream, execution)));
         if (!scheduler.canRun(stream.tenant())) {
           return Task.Progress.YIELDED;
         }
       }
     }
     return prepare(stream, module, key);
+  }
+
+  private void adoptVersion(
+      ActiveStream stream, ActiveModule module, Slice key, byte[] instance, int version) {
+    log.appendWholeChange(() -> change(RecordType.ADOPT, stream, module, key, instance, version));
   }
 
   /** Like {@link #prepare}, but throws rather than leave an instance unconverted. */

@@ -6,12 +6,12 @@ import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.schedule.GuardContext;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.values.ChangeId;
@@ -40,20 +40,26 @@ public final class RequestRouter {
   private final PartitionState state;
   private final LeaderLog log;
   private final StreamDirectory directory;
+  private final GuardContext guards;
   private final Map<Class<?>, BiConsumer<Call, PartitionRequest<?>>> handlersByType =
       new HashMap<>();
   private final Set<Call> openCalls = new LinkedHashSet<>();
   private BiPredicate<Call, ChangeId> changeFilter = (_, _) -> true;
 
   public RequestRouter(
-      int partitionId, PartitionState state, LeaderLog log, StreamDirectory directory) {
+      int partitionId,
+      PartitionState state,
+      LeaderLog log,
+      StreamDirectory directory,
+      GuardContext guards) {
+    this.guards = guards;
     this.partitionId = partitionId;
     this.state = state;
     this.log = log;
     this.directory = directory;
   }
 
-  /** A {@link PawlException} from {@code handler} fails the call. */
+  /** An exception from {@code handler} fails the call. */
   public <R extends PartitionRequest<?>> void add(Class<R> type, BiConsumer<Call, R> handler) {
     if (handlersByType.put(type, (call, request) -> handler.accept(call, type.cast(request)))
         != null) {
@@ -116,8 +122,12 @@ public final class RequestRouter {
       long requestId,
       PartitionRequest<?> request,
       @Nullable ChangeId changeId) {
-    Call call = new Call(session, requestId, partitionId, log, openCalls);
+    Call call = new Call(session, requestId, partitionId, log, openCalls, guards);
     openCalls.add(call);
+    call.runOrFail(() -> dispatchCall(call, request, changeId));
+  }
+
+  private void dispatchCall(Call call, PartitionRequest<?> request, @Nullable ChangeId changeId) {
     try {
       request.authorize(call.getPrincipal());
       if (!(request instanceof AwaitRevision)) {
@@ -126,8 +136,6 @@ public final class RequestRouter {
       if (changeId == null || changeFilter.test(call, changeId)) {
         requireNonNull(handlersByType.get(request.getClass())).accept(call, request);
       }
-    } catch (PawlException e) {
-      call.fail(e.toFailure());
     } catch (MalformedDataException e) {
       call.fail(Failure.of(ErrorCode.INVALID_ARGUMENT, "malformed request: " + e.getMessage()));
     }

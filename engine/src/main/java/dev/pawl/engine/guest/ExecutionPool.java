@@ -1,6 +1,8 @@
 package dev.pawl.engine.guest;
 
 import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.schedule.GuardContext;
+import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.PartitionState;
@@ -55,12 +57,18 @@ public final class ExecutionPool {
   private final List<OutputPermit> flushingPermits = new ArrayList<>();
   private final GuestRuntime runtime;
   private final Scheduler scheduler;
+  private final GuardContext guards;
   private final StreamDirectory directory;
   private final List<CallbackContext> contexts = new ArrayList<>();
   private final List<Execution> available = new ArrayList<>();
 
   public ExecutionPool(
-      GuestRuntime runtime, Scheduler scheduler, StreamDirectory directory, NodeMemory memory) {
+      GuestRuntime runtime,
+      Scheduler scheduler,
+      GuardContext guards,
+      StreamDirectory directory,
+      NodeMemory memory) {
+    this.guards = guards;
     outputPermits = memory.getOutputPermits();
     maxMessageOutputBytes = memory.getMaxMessageOutputBytes();
     this.directory = directory;
@@ -85,7 +93,8 @@ public final class ExecutionPool {
   /**
    * Continues the current execution with {@code work}, which precedes all other work of the tenant.
    * If no suspension slot is free, its callbacks start again once it has one, so that short
-   * callbacks of other tenants always find an execution.
+   * callbacks of other tenants always find an execution. The work of a request that fails is
+   * abandoned.
    *
    * @param onRewound runs if they must start again
    */
@@ -95,6 +104,7 @@ public final class ExecutionPool {
       available.add(createExecution(execution.rewind()));
       onRewound.run();
     }
+    RequestGuard guard = guards.findCurrentGuard();
     scheduler.suspend(
         tenant,
         () -> {
@@ -102,7 +112,10 @@ public final class ExecutionPool {
             execution.setContext(getCurrent().getContext());
             available.removeLast().releaseMemory();
           }
-          boolean hasEnded = work.test(execution);
+          boolean hasEnded =
+              guard == null
+                  ? work.test(execution)
+                  : guard.tryRunStep(() -> work.test(execution), /* fallback= */ true);
           if (hasEnded) {
             available.add(execution);
           }

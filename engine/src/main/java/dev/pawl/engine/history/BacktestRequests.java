@@ -6,12 +6,12 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.protocol.PartitionRequest.BacktestCounts;
 import dev.pawl.protocol.PartitionRequest.BacktestModule;
 import dev.pawl.protocol.PartitionRequest.BacktestPage;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.RecordCodec;
 import dev.pawl.sandbox.api.GuestModule;
 import java.util.Arrays;
@@ -39,12 +39,14 @@ final class BacktestRequests {
 
   private static final class OpenBacktest {
     final Backtest backtest;
+    final RequestGuard guard;
     byte[] expectedToken;
     Call lastCall;
     long lastStepNanos;
 
-    OpenBacktest(Backtest backtest, byte[] expectedToken, Call call) {
+    OpenBacktest(Backtest backtest, RequestGuard guard, byte[] expectedToken, Call call) {
       lastCall = call;
+      this.guard = guard;
       this.backtest = backtest;
       this.expectedToken = expectedToken;
     }
@@ -167,7 +169,7 @@ final class BacktestRequests {
     Task.Progress runStep(ActiveStream stream) {
       try {
         return advanceBacktest(stream, services.scheduler().getNowNanos());
-      } catch (PawlException e) {
+      } catch (RuntimeException e) {
         dropBacktest(id);
         throw e;
       }
@@ -189,7 +191,7 @@ final class BacktestRequests {
       Task.Progress progress =
           services.waiting().hasMessageFrom(stream.id(), nowNanos - MAX_MESSAGE_DELAY_NANOS)
               ? Task.Progress.BLOCKED
-              : open.backtest.runStep(stream, module, code);
+              : open.guard.runStep(() -> open.backtest.runStep(stream, module, code));
       if (progress != Task.Progress.DONE && nowNanos < deadlineNanos) {
         return progress;
       }
@@ -211,11 +213,11 @@ final class BacktestRequests {
       }
       dropBacktest(id);
       HistoryScope scope = id.scope();
+      Backtest backtest =
+          new Backtest(token, next -> new BacktestBatch(services, directory, scope, next));
       if (memory.tryAcquireRebuildBytes(
           scope.tenantId(), RebuildRequests.REBUILD_BYTES, nowNanos)) {
-        Backtest backtest =
-            new Backtest(token, next -> new BacktestBatch(services, directory, scope, next));
-        backtestsById.put(id, new OpenBacktest(backtest, pageToken, call));
+        backtestsById.put(id, new OpenBacktest(backtest, services.createGuard(), pageToken, call));
       }
       return backtestsById.get(id);
     }

@@ -119,7 +119,14 @@ final class BatchHistory {
 
   /** A tail that outgrows its buffer is dropped, and read from the log later. */
   void onProposed(long index, byte[] entry) {
-    List<HistoryEvent> events = parser.parseEntry(index, entry, /* hasInputs= */ true);
+    List<HistoryEvent> events;
+    try {
+      events = parser.parseEntry(index, entry, /* hasInputs= */ true);
+    } catch (RuntimeException _) {
+      // The proposal must go on. The read from the log throws again, and fails only the request.
+      startTail(index + 1);
+      return;
+    }
     tail.addAll(events);
     tailBytes += HistoryEvent.sumSizeBytes(events);
     if (tailBytes > MAX_BUFFER_BYTES) {

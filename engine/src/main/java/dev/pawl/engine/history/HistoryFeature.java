@@ -25,12 +25,14 @@ public final class HistoryFeature implements Feature {
             term.log(),
             term.waiting(),
             loop.scheduler(),
-            loop.executions());
+            loop.executions(),
+            loop.guards());
     ReplayRequests replays =
         new ReplayRequests(
             term.requestQueue(),
             loop.scheduler(),
             instances,
+            services::createGuard,
             (request, tenantId) -> {
               ReplaySteps steps = new ReplaySteps(loop.directory(), request.isVerbose());
               return request.outputSequence() == 0

@@ -7,6 +7,7 @@ import dev.pawl.engine.instances.InstanceRequests;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.memory.NodeMemory;
@@ -49,6 +50,7 @@ final class RebuildRequests {
 
   private static final class OpenRebuild {
     final Rebuild rebuild;
+    final RequestGuard guard;
     final int tenantId;
     long lastStepNanos;
 
@@ -56,7 +58,8 @@ final class RebuildRequests {
     byte[] answeredToken = Bytes.EMPTY;
     RebuildPage lastPage;
 
-    OpenRebuild(Rebuild rebuild, int tenantId, byte[] nextToken) {
+    OpenRebuild(Rebuild rebuild, RequestGuard guard, int tenantId, byte[] nextToken) {
+      this.guard = guard;
       this.rebuild = rebuild;
       this.tenantId = tenantId;
       lastPage = new RebuildPage(List.of(), nextToken);
@@ -184,7 +187,7 @@ final class RebuildRequests {
         call.reserveReply(Rebuild.PAGE_BYTES + 2L * Limits.MAX_STATE_BYTES);
         return reply(open.lastPage);
       }
-      Task.Progress progress = advanceRebuild(open.rebuild, stream);
+      Task.Progress progress = advanceRebuild(open, stream);
       if (progress != Task.Progress.DONE && !isDue) {
         return progress;
       }
@@ -204,9 +207,10 @@ final class RebuildRequests {
         return open;
       }
       dropRebuild(id);
+      Rebuild rebuild = rebuildFactory.create(stream, request, token);
       if (memory.tryAcquireRebuildBytes(tenantId, REBUILD_BYTES, scheduler.getNowNanos())) {
-        Rebuild rebuild = rebuildFactory.create(stream, request, token);
-        rebuildsById.put(id, new OpenRebuild(rebuild, tenantId, request.pageToken()));
+        rebuildsById.put(
+            id, new OpenRebuild(rebuild, services.createGuard(), tenantId, request.pageToken()));
       }
       return rebuildsById.get(id);
     }
@@ -217,11 +221,11 @@ final class RebuildRequests {
     }
 
     /** A page with results is answered first, so that a failure means that nothing was replaced. */
-    private Task.Progress advanceRebuild(Rebuild rebuild, ActiveStream stream) {
+    private Task.Progress advanceRebuild(OpenRebuild open, ActiveStream stream) {
       try {
-        return rebuild.runStep(call, stream);
+        return open.guard.runStep(() -> open.rebuild.runStep(call, stream));
       } catch (PawlException e) {
-        if (rebuild.hasResults()) {
+        if (open.rebuild.hasResults()) {
           return Task.Progress.DONE;
         } else if (e.getCode() != ErrorCode.UNAVAILABLE) {
           dropRebuild(id);

@@ -5,6 +5,7 @@ import dev.pawl.engine.instances.InstanceRequests;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.RequestQueue;
 import dev.pawl.engine.runtime.WaitingWork;
+import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.protocol.ErrorCode;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /**
  * Keeps a leader's {@link ReplayTask}s between their requests. A replay advances only while a
@@ -48,10 +50,12 @@ public final class ReplayRequests {
 
   private static final class OpenReplay {
     final ReplayTask run;
+    final RequestGuard guard;
     Call lastCall;
     long lastStepNanos;
 
-    OpenReplay(ReplayTask run, Call call) {
+    OpenReplay(ReplayTask run, RequestGuard guard, Call call) {
+      this.guard = guard;
       this.run = run;
       lastCall = call;
     }
@@ -60,6 +64,7 @@ public final class ReplayRequests {
   private final RequestQueue requestQueue;
   private final Scheduler scheduler;
   private final InstanceRequests instanceRequests;
+  private final Supplier<RequestGuard> guardFactory;
   private final BiFunction<ReplayInstance, Integer, ReplayTask> runFactory;
   private final Map<ReplayInstance, OpenReplay> replaysByRequest = new LinkedHashMap<>();
 
@@ -68,7 +73,9 @@ public final class ReplayRequests {
       RequestQueue requestQueue,
       Scheduler scheduler,
       InstanceRequests instanceRequests,
+      Supplier<RequestGuard> guardFactory,
       BiFunction<ReplayInstance, Integer, ReplayTask> runFactory) {
+    this.guardFactory = guardFactory;
     this.runFactory = runFactory;
     this.requestQueue = requestQueue;
     this.scheduler = scheduler;
@@ -149,7 +156,7 @@ public final class ReplayRequests {
           return awaitMemory(open.run, nowNanos);
         }
         deadlineNanos = Math.min(deadlineNanos, nowNanos + RebuildRequests.MAX_CALL_NANOS);
-        Task.Progress progress = open.run.runStep(call, stream);
+        Task.Progress progress = open.guard.runStep(() -> open.run.runStep(call, stream));
         if (progress == Task.Progress.DONE) {
           dropReplay(request);
         } else if (isPaged(request) && nowNanos >= deadlineNanos) {
@@ -171,7 +178,8 @@ public final class ReplayRequests {
         dropReplay(request);
       }
       return replaysByRequest.computeIfAbsent(
-          request, _ -> new OpenReplay(runFactory.apply(request, tenantId), call));
+          request,
+          _ -> new OpenReplay(runFactory.apply(request, tenantId), guardFactory.get(), call));
     }
 
     /**

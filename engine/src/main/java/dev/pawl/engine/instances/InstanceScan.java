@@ -4,12 +4,14 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.instances.InstanceCache.StoredKeys;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.replication.Replica;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class InstanceScan {
   private final long startPosition;
   private byte @Nullable [] lastKey;
   private @Nullable List<Slice> batch;
+  private @Nullable Supplier<StoredKeys> nextBatch;
   private boolean isBatchRequested;
   private boolean isLastBatch;
   private int keyIndex;
@@ -64,7 +67,10 @@ public final class InstanceScan {
    * DONE}. The key's instance may have been deleted. Returns {@code DONE} once no key is left.
    */
   public Task.Progress runStep(int moduleId, Function<Slice, Task.Progress> visitor) {
-    if (isFinished()) {
+    if (nextBatch != null) {
+      startBatch(nextBatch.get());
+      return Task.Progress.YIELDED;
+    } else if (isFinished()) {
       return Task.Progress.DONE;
     }
     if (batch == null || isAtEndOfBatch()) {
@@ -109,6 +115,14 @@ public final class InstanceScan {
     return isLastBatch && isAtEndOfBatch();
   }
 
+  private void startBatch(StoredKeys storedKeys) {
+    batch = storedKeys.keys();
+    isLastBatch = storedKeys.isLast();
+    nextBatch = null;
+    isBatchRequested = false;
+    keyIndex = 0;
+  }
+
   private void requestBatch(int moduleId) {
     if (!state.areKeysStored(moduleId, startPosition)) {
       replica.requestFlush();
@@ -120,10 +134,7 @@ public final class InstanceScan {
               moduleId,
               lastKey,
               storedKeys -> {
-                batch = storedKeys.keys();
-                isLastBatch = storedKeys.isLast();
-                isBatchRequested = false;
-                keyIndex = 0;
+                nextBatch = storedKeys;
                 waiting.wakeBlockedQueues();
               });
     }

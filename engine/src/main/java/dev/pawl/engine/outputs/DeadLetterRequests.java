@@ -39,7 +39,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** Lists, resubmits and discards dead letters. */
 final class DeadLetterRequests {
@@ -90,36 +89,43 @@ final class DeadLetterRequests {
               held.getUsage().get(Resource.DEAD_LETTER_BYTES),
               MAX_PAGE_BYTES + Limits.MAX_PAYLOAD_BYTES));
     }
-    readDeadLetters(
-        stream.id(),
-        Math.max(0, cursor),
-        deadLetters -> call.replyAfterConfirmation(new DeadLetters(deadLetters)));
+    listPage(call, stream.id(), Math.max(0, cursor));
   }
 
-  private void readDeadLetters(int streamId, long cursor, Consumer<List<DeadLetter>> callback) {
+  private void listPage(Call call, int streamId, long cursor) {
     retained.listDeadLetters(
         streamId,
         cursor,
         MAX_PAGE_COUNT,
-        listed -> {
-          List<Retained> entries = listed.select(cursor, MAX_PAGE_BYTES).entries();
-          ErasureFilter filter = state.getErasures().getFilter();
-          retained.readDeadLetters(
-              entries,
-              bodies -> {
-                List<DeadLetter> deadLetters = new ArrayList<>();
-                for (int index = 0; index < entries.size(); index++) {
-                  if (!filter.isErased(entries.get(index), bodies.get(index).key())) {
-                    deadLetters.add(describe(entries.get(index), bodies.get(index)));
-                  }
-                }
-                if (deadLetters.isEmpty() && !entries.isEmpty()) {
-                  readDeadLetters(streamId, entries.getLast().getSequence(), callback);
-                } else {
-                  callback.accept(deadLetters);
-                }
-              });
-        });
+        listed ->
+            call.runOrFail(
+                () -> readPage(call, streamId, listed.select(cursor, MAX_PAGE_BYTES).entries())));
+  }
+
+  private void readPage(Call call, int streamId, List<Retained> entries) {
+    ErasureFilter filter = state.getErasures().getFilter();
+    retained.readDeadLetters(
+        entries,
+        bodies -> call.runOrFail(() -> replyPage(call, streamId, filter, entries, bodies.get())));
+  }
+
+  private void replyPage(
+      Call call,
+      int streamId,
+      ErasureFilter filter,
+      List<Retained> entries,
+      List<DeadLetterBody> bodies) {
+    List<DeadLetter> deadLetters = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      if (!filter.isErased(entries.get(index), bodies.get(index).key())) {
+        deadLetters.add(describe(entries.get(index), bodies.get(index)));
+      }
+    }
+    if (deadLetters.isEmpty() && !entries.isEmpty()) {
+      listPage(call, streamId, entries.getLast().getSequence());
+    } else {
+      call.replyAfterConfirmation(new DeadLetters(deadLetters));
+    }
   }
 
   private DeadLetter describe(Retained entry, DeadLetterBody body) {
@@ -172,7 +178,8 @@ final class DeadLetterRequests {
     retained.readDeadLetters(
         entries,
         bodies ->
-            call.runOrFail(() -> onBodyRead(call, request, filter, entry, bodies.getFirst())));
+            call.runOrFail(
+                () -> onBodyRead(call, request, filter, entry, bodies.get().getFirst())));
   }
 
   private void onBodyRead(

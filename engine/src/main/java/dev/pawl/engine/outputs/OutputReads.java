@@ -28,13 +28,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Serves pages of outputs, and holds long polls until there is one. A page has every output between
  * its cursors: the cursor is checked again at the moment at which the page's entries are chosen.
  */
 final class OutputReads {
-  private record Poll(Runnable answer, long deadlineNanos) {}
+  private record Poll(Call call, Runnable answer, long deadlineNanos) {}
 
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MAX_PAGE_COUNT = 2048;
@@ -80,7 +81,7 @@ final class OutputReads {
     if (isLinearizable(request) || retained.mayHaveOutputsAfter(request.streamId(), cursor)) {
       answer(call, request, cursor);
     } else {
-      addPoll(request.streamId(), request.waitMillis(), () -> answer(call, request, cursor));
+      addPoll(call, request.streamId(), request.waitMillis(), () -> answer(call, request, cursor));
     }
   }
 
@@ -99,7 +100,11 @@ final class OutputReads {
     if (cursor < retained.getLastSequence()) {
       answerWatch(call, cursor);
     } else {
-      addPoll(PartitionRequest.ALL_STREAMS, request.waitMillis(), () -> answerWatch(call, cursor));
+      addPoll(
+          call,
+          PartitionRequest.ALL_STREAMS,
+          request.waitMillis(),
+          () -> answerWatch(call, cursor));
     }
   }
 
@@ -135,24 +140,26 @@ final class OutputReads {
     retained.findStreamsWithOutputs(
         cursor,
         lastSequence,
-        streamIds -> {
-          // A reader must also learn that it has missed outputs.
-          if (getLastTrimmedSequence(PartitionRequest.ALL_STREAMS) > cursor) {
-            state.getStreams().list().stream()
-                .filter(stream -> stream.getLastTrimmedSequence() > cursor)
-                .forEach(stream -> streamIds.add(stream.getId()));
-          }
-          call.replyAfterCommit(new OutputActivity(List.copyOf(streamIds), false, lastSequence));
-        });
+        streamIds -> call.runOrFail(() -> replyActivity(call, cursor, lastSequence, streamIds)));
   }
 
-  private void addPoll(int streamId, int waitMillis, Runnable answer) {
+  private void replyActivity(Call call, long cursor, long lastSequence, IntHashSet streamIds) {
+    // A reader must also learn that it has missed outputs.
+    if (getLastTrimmedSequence(PartitionRequest.ALL_STREAMS) > cursor) {
+      state.getStreams().list().stream()
+          .filter(stream -> stream.getLastTrimmedSequence() > cursor)
+          .forEach(stream -> streamIds.add(stream.getId()));
+    }
+    call.replyAfterCommit(new OutputActivity(List.copyOf(streamIds), false, lastSequence));
+  }
+
+  private void addPoll(Call call, int streamId, int waitMillis, Runnable answer) {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(waitMillis, MAX_WAIT_MILLIS));
     long deadlineNanos =
         Math.ceilDiv(scheduler.getNowNanos() + waitNanos, EXPIRY_GRID_NANOS) * EXPIRY_GRID_NANOS;
     pollsByStreamId
         .computeIfAbsent(streamId, (int _) -> new ArrayList<>())
-        .add(new Poll(answer, deadlineNanos));
+        .add(new Poll(call, answer, deadlineNanos));
     nextExpiryNanos = Math.min(nextExpiryNanos, deadlineNanos);
   }
 
@@ -245,15 +252,17 @@ final class OutputReads {
     retained.readOutputs(
         page.entries(),
         bodies ->
-            reply.accept(
-                new OutputPage(
-                    createOutputs(definitions, filter, page.entries(), bodies),
-                    page.throughSequence(),
-                    lastSequence,
-                    startCursor,
-                    checkedPosition,
-                    subscriptionId,
-                    definitions.getPartitionCount())));
+            call.runOrFail(
+                () ->
+                    reply.accept(
+                        new OutputPage(
+                            createOutputs(definitions, filter, page.entries(), bodies.get()),
+                            page.throughSequence(),
+                            lastSequence,
+                            startCursor,
+                            checkedPosition,
+                            subscriptionId,
+                            definitions.getPartitionCount()))));
   }
 
   /** A restore may yet be discarded, and a cursor that passed its outputs would lose them. */
@@ -274,7 +283,7 @@ final class OutputReads {
   /** The reader would ask again at once. */
   private void delayReply(Call call, OutputPage page) {
     long deadlineNanos = scheduler.getNowNanos() + WITHHELD_REPLY_DELAY_NANOS;
-    delayedReplies.add(new Poll(() -> call.replyAfterCommit(page), deadlineNanos));
+    delayedReplies.add(new Poll(call, () -> call.replyAfterCommit(page), deadlineNanos));
     nextExpiryNanos = Math.min(nextExpiryNanos, deadlineNanos);
   }
 
@@ -331,7 +340,7 @@ final class OutputReads {
   }
 
   private void answerPoll(Poll poll) {
-    poll.answer().run();
+    poll.call().runOrFail(poll.answer());
   }
 
   void expirePolls() {

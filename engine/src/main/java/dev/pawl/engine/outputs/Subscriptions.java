@@ -5,6 +5,7 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.RetainedBodies.OutputBody;
 import dev.pawl.engine.state.RetainedLog;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.rows.StreamState;
@@ -108,21 +109,24 @@ final class Subscriptions {
         request.streamId(),
         cursor,
         LAG_PAGE_COUNT,
-        page ->
-            retained.readOutputs(
-                page.entries().stream().limit(1).toList(),
-                oldest -> {
-                  long nowMillis = clock.getEpochMillis();
-                  call.replyAfterConfirmation(
-                      new LagPage(
-                          page.entries().size(),
-                          page.getSizeBytes(),
-                          oldest.isEmpty()
-                              ? 0
-                              : Math.max(0, nowMillis - oldest.getFirst().timeMillis()),
-                          page.throughSequence(),
-                          retained.getLastSequence()));
-                }));
+        page -> call.runOrFail(() -> readOldestOutput(call, page)));
+  }
+
+  private void readOldestOutput(Call call, RetainedLog.Page page) {
+    retained.readOutputs(
+        page.entries().stream().limit(1).toList(),
+        oldest -> call.runOrFail(() -> replyLag(call, page, oldest.get())));
+  }
+
+  private void replyLag(Call call, RetainedLog.Page page, List<OutputBody> oldest) {
+    long nowMillis = clock.getEpochMillis();
+    call.replyAfterConfirmation(
+        new LagPage(
+            page.entries().size(),
+            page.getSizeBytes(),
+            oldest.isEmpty() ? 0 : Math.max(0, nowMillis - oldest.getFirst().timeMillis()),
+            page.throughSequence(),
+            retained.getLastSequence()));
   }
 
   /** Returns a subscription's committed cursor, or throws {@link ErrorCode#NOT_FOUND}. */

@@ -1,11 +1,14 @@
 package dev.pawl.engine.runtime;
 
+import dev.pawl.engine.schedule.GuardContext;
+import dev.pawl.engine.schedule.RequestGuard;
+import dev.pawl.engine.schedule.Task;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request that the leader has not answered yet. It is answered once, through the commit gate. */
@@ -24,16 +27,23 @@ public final class Call {
   private final int partitionId;
   private final LeaderLog log;
   private final Set<Call> openCalls;
+  private final RequestGuard guard;
   private Finisher finisher = _ -> false;
 
   /** The call is unanswered for as long as it is in {@code openCalls}. */
   public Call(
-      ClientSession session, long requestId, int partitionId, LeaderLog log, Set<Call> openCalls) {
+      ClientSession session,
+      long requestId,
+      int partitionId,
+      LeaderLog log,
+      Set<Call> openCalls,
+      GuardContext guards) {
     this.session = session;
     this.requestId = requestId;
     this.partitionId = partitionId;
     this.log = log;
     this.openCalls = openCalls;
+    guard = new RequestGuard(guards, log::getAppendCount, this::fail);
   }
 
   public Principal getPrincipal() {
@@ -59,17 +69,15 @@ public final class Call {
 
   /** Answers a read, once a majority confirms that this leader's state is the newest. */
   public void replyAfterConfirmation(Record result) {
-    if (openCalls.remove(this)) {
-      finisher.finish(null);
-      log.releaseAfterConfirmation(createReply(result));
+    if (isUnanswered()) {
+      log.releaseAfterConfirmation(finishWithResult(result));
     }
   }
 
   /** Answers a write, whose own commit is that confirmation, or a read that may be stale. */
   public void replyAfterCommit(Record result) {
-    if (openCalls.remove(this)) {
-      finisher.finish(null);
-      log.releaseAfterCommit(createReply(result));
+    if (isUnanswered()) {
+      log.releaseAfterCommit(finishWithResult(result));
     }
   }
 
@@ -81,18 +89,23 @@ public final class Call {
     }
   }
 
-  /** Continues an unanswered call after a read of the store. A {@link PawlException} fails it. */
+  /** Runs a step of the call, unless it is answered. An exception fails it. */
   public void runOrFail(Runnable step) {
-    try {
-      if (isUnanswered()) {
-        step.run();
-      }
-    } catch (PawlException e) {
-      fail(e.toFailure());
+    if (isUnanswered()) {
+      guard.tryRunStep(step);
     }
   }
 
-  private Reply createReply(Record result) {
-    return new Reply(session, Frames.encodeReply(requestId, partitionId, result));
+  /** Like {@link #runOrFail}, for a step of a task, which is done once the call is answered. */
+  Task.Progress runTaskStep(Supplier<Task.Progress> step) {
+    return isUnanswered() ? guard.tryRunStep(step, Task.Progress.DONE) : Task.Progress.DONE;
+  }
+
+  /** The call stays unanswered if {@code result} cannot be encoded. */
+  private Reply finishWithResult(Record result) {
+    Reply reply = new Reply(session, Frames.encodeReply(requestId, partitionId, result));
+    openCalls.remove(this);
+    finisher.finish(null);
+    return reply;
   }
 }

@@ -79,6 +79,7 @@ public final class LeaderLog {
   private ObjLongConsumer<byte[]> proposalListener = (_, _) -> {};
   private boolean isEntryTimeTrusted;
   private boolean isClosed;
+  private long appendCount;
 
   /** {@code onPendingWork} must arrange for {@link #propose} to be called. */
   public LeaderLog(
@@ -109,6 +110,7 @@ public final class LeaderLog {
    * Returns the open entry, after opening one if needed. That reads the clock for its callbacks.
    */
   public EntryWriter openEntry() {
+    appendCount++;
     if (!entry.isOpen()) {
       long revision = Math.max(state.getRevision(), directory.getRevision());
       // The clock may step just before or just after the reading that is checked.
@@ -128,6 +130,21 @@ public final class LeaderLog {
       applier.applyHeader(header);
     }
     return entry;
+  }
+
+  /** Returns a number that changes before each append, except in {@link #appendWholeChange}. */
+  public long getAppendCount() {
+    return appendCount;
+  }
+
+  /**
+   * Runs {@code change}, whose records may commit without any that follow. So a later exception of
+   * the same step need not stop the node.
+   */
+  public void appendWholeChange(Runnable change) {
+    long previousCount = appendCount;
+    change.run();
+    appendCount = previousCount;
   }
 
   /** Ends the open entry. The next has a time of at least {@code minMillis}. */
@@ -155,6 +172,7 @@ public final class LeaderLog {
   /** Returns the time for a callback that starts now, which no later entry's time precedes. */
   public long readCallbackTimeMillis() {
     openEntry();
+    appendCount--; // A header is a whole change.
     return state.getTimeMillis();
   }
 
@@ -521,6 +539,7 @@ public final class LeaderLog {
   }
 
   public void propose() {
+    appendCount++; // An exception in the proposal must stop the node.
     if (entry.isOpen()) {
       usage.drain();
       rolloutCounts.drain();
@@ -538,6 +557,7 @@ public final class LeaderLog {
       replica.afterConfirmedCommit(action);
     }
     awaitingConfirmation.clear();
+    appendCount--;
   }
 
   /** Fails what has not reached the gate. */

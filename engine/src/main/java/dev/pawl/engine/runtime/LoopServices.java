@@ -6,10 +6,12 @@ import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.log.CompressedInputs;
 import dev.pawl.engine.log.EditFinder;
 import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.engine.schedule.GuardContext;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.QueueBudget;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.sandbox.api.GuestRuntime;
 import java.util.random.RandomGenerator;
@@ -20,6 +22,7 @@ public record LoopServices(
     RandomGenerator random,
     ExecutionPool executions,
     Scheduler scheduler,
+    GuardContext guards,
     StreamDirectory directory,
     MemoryBudget budget,
     QueueBudget queueBudget,
@@ -38,6 +41,7 @@ public record LoopServices(
       ModuleProvider modules,
       ForwardTransport transport,
       QueryEvaluator queryEvaluator,
+      RequestErrors errors,
       EngineConfig config) {
     long memoryBudgetBytes = config.memoryBudgetBytes();
     Scheduler scheduler =
@@ -46,11 +50,13 @@ public record LoopServices(
     EngineMetrics metrics = new EngineMetrics();
     StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
     MemoryBudget instanceBudget = new MemoryBudget(memoryBudgetBytes);
+    GuardContext guards = new GuardContext(errors);
     return new LoopServices(
         clock,
         random,
-        new ExecutionPool(runtime, scheduler, directory, config.memory()),
+        new ExecutionPool(runtime, scheduler, guards, directory, config.memory()),
         scheduler,
+        guards,
         directory,
         instanceBudget,
         new QueueBudget(config.queueBudgetBytes(), instanceBudget),

@@ -4,7 +4,6 @@ import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.PawlException;
 import java.util.function.Function;
 
 /** Runs the calls that need instances in their tenants' turns, like messages. */
@@ -22,7 +21,7 @@ public final class RequestQueue {
     this.directory = directory;
   }
 
-  /** Queues {@code step}, which runs until it is done. A {@link PawlException} fails the call. */
+  /** Queues {@code step}, which runs until it is done. An exception fails the call. */
   public void submit(Call call, ActiveStream stream, Function<ActiveStream, Task.Progress> step) {
     submit(call, stream, 0, step);
   }
@@ -58,17 +57,13 @@ public final class RequestQueue {
 
     @Override
     public Progress run() {
-      if (!call.isUnanswered()) {
-        return Progress.DONE; // A suspended callback has finished it.
-      }
-      try {
-        ActiveStream stream = directory.get(streamId);
-        boolean canRun = !stream.holdsRequests() && readiness.isCatalogCurrent();
-        return canRun ? step.apply(stream) : Progress.BLOCKED;
-      } catch (PawlException e) {
-        fail(e.toFailure());
-        return Progress.DONE;
-      }
+      return call.runTaskStep(this::runStep);
+    }
+
+    private Progress runStep() {
+      ActiveStream stream = directory.get(streamId);
+      boolean canRun = !stream.holdsRequests() && readiness.isCatalogCurrent();
+      return canRun ? step.apply(stream) : Progress.BLOCKED;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.rows.DeferredErrors;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The bodies of outputs and dead letters. Numbers are varints, and text and bytes follow their
@@ -133,12 +135,15 @@ public final class RetainedBodies {
       StoreReader store,
       List<Retained> entries,
       Function<WireReader, B> decoder,
-      Consumer<List<B>> callback) {
+      Consumer<Supplier<List<B>>> callback) {
     // Stored entries precede the recent ones.
     if (entries.isEmpty() || entries.getFirst().body != null) {
-      callback.accept(decodeAll(entries, List.of(), decoder));
+      callback.accept(() -> decodeAll(entries, List.of(), decoder));
     } else {
-      store.read(view -> decodeAll(entries, readStoredBodies(view, entries), decoder), callback);
+      store.read(
+          DeferredErrors.wrapQuery(
+              view -> decodeAll(entries, readStoredBodies(view, entries), decoder)),
+          callback);
     }
   }
 

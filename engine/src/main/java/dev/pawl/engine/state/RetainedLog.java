@@ -22,6 +22,7 @@ import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -423,18 +424,22 @@ public final class RetainedLog implements RowKind {
     return entry.sequence <= stream.getLastReleasedSequence(entry.isDeadLetter);
   }
 
-  /** Passes the bodies of entries that were just listed to {@code callback}. */
-  public void readOutputs(List<Retained> entries, Consumer<List<OutputBody>> callback) {
+  /**
+   * Passes the bodies of entries that were just listed to {@code callback}, as a supplier that
+   * throws if the read did.
+   */
+  public void readOutputs(List<Retained> entries, Consumer<Supplier<List<OutputBody>>> callback) {
     RetainedBodies.read(replica.getStore(), entries, RetainedBodies::readOutput, callback);
   }
 
   /** Like {@link #readOutputs}. */
-  public void readDeadLetters(List<Retained> entries, Consumer<List<DeadLetterBody>> callback) {
+  public void readDeadLetters(
+      List<Retained> entries, Consumer<Supplier<List<DeadLetterBody>>> callback) {
     RetainedBodies.read(replica.getStore(), entries, RetainedBodies::readDeadLetter, callback);
   }
 
   /** Like {@link #readOutputs}, for the keys of outputs or dead letters. */
-  public void readKeys(List<Retained> entries, Consumer<List<String>> callback) {
+  public void readKeys(List<Retained> entries, Consumer<Supplier<List<String>>> callback) {
     RetainedBodies.read(replica.getStore(), entries, RetainedBodies::readKey, callback);
   }
 

@@ -71,7 +71,7 @@ final class UsageRequests {
   /** The instances of a module that was just reset do not count. No output is dropped. */
   void getUsage(Call call, int streamId) {
     Streams streams = state.getStreams();
-    streams.select(streamId).forEach(reconciler::dropUndefined);
+    log.appendWholeChange(() -> streams.select(streamId).forEach(reconciler::dropUndefined));
     call.replyAfterConfirmation(
         new Usage(streams.select(streamId).stream().map(this::describeUsage).toList()));
   }
@@ -104,9 +104,7 @@ final class UsageRequests {
     IntPredicate tenantFilter = id -> id == tenantId || tenantId == Principal.ALL_TENANTS;
     if (request.includesHistory()) {
       replica.findHistoryStarts(
-          starts ->
-              call.runOrFail(
-                  () -> replyTotals(call, tenantFilter, listStarts(tenantFilter, starts))));
+          starts -> replyTotals(call, tenantFilter, listStarts(tenantFilter, starts)));
     } else {
       replyTotals(call, tenantFilter, List.of());
     }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * at a time.
  */
 public final class FetchService {
+  private static final System.Logger LOGGER = System.getLogger(FetchService.class.getName());
+
   private final LocalReplica group;
   private boolean isReading;
   private boolean isExporting;
@@ -107,6 +109,12 @@ public final class FetchService {
     @Override
     public void onDamage(String description) {
       // Storage has logged and counted the damage, and the leader asks for the other copy.
+    }
+
+    /** The leader would repeat its request on the other follower, and stop that too. */
+    @Override
+    public void onError(RuntimeException error) {
+      LOGGER.log(System.Logger.Level.ERROR, "A read of history for the leader failed", error);
     }
   }
 }

@@ -54,11 +54,13 @@ import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.Operation;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
@@ -90,6 +92,7 @@ final class ControlLoop implements NodeLoop {
   private final PartitionLoopSet partitionLoops;
   private final ModuleCache modules;
   private final ReplicaEventLog eventLog;
+  private final RequestErrors requestErrors;
   private final Timers timers;
   private final PeerMessenger peers;
   private final ReplicaHost host;
@@ -126,7 +129,9 @@ final class ControlLoop implements NodeLoop {
       LoopResources resources,
       PartitionLoopSet partitionLoops,
       ModuleCache modules,
-      ReplicaEventLog eventLog) {
+      ReplicaEventLog eventLog,
+      RequestErrors requestErrors) {
+    this.requestErrors = requestErrors;
     this.eventLog = eventLog;
     this.settings = settings;
     this.environment = environment;
@@ -201,7 +206,8 @@ final class ControlLoop implements NodeLoop {
             environment.hasQuarantinedData(),
             settings.control().maxClusterVersion(),
             blobs::getStatus,
-            environment::listOldClients);
+            environment::listOldClients,
+            requestErrors);
     clockService = new ClockService(identities, catalogCopy, peers, timers, environment.getClock());
     refusals =
         new RefusalNotifier(
@@ -341,9 +347,10 @@ final class ControlLoop implements NodeLoop {
       responder.fail(refusal);
       return;
     }
+    boolean mayHaveEffect = false;
     try {
       Frames.Call call = Frames.decodeRequest(frame, session.getPrincipal());
-
+      mayHaveEffect = call.request().getOperation().effect() != Operation.Effect.NONE;
       switch (call.request()) {
         case NodeRequest<?> request ->
             nodeRequests.onRequest(auditOnSuccess(responder, request), request);
@@ -354,8 +361,11 @@ final class ControlLoop implements NodeLoop {
       }
     } catch (MalformedDataException e) {
       responder.fail(ErrorCode.INVALID_ARGUMENT, "malformed request: " + e.getMessage());
-    } catch (PawlException e) {
-      responder.fail(e.toFailure());
+    } catch (RuntimeException e) {
+      if (mayHaveEffect && !(e instanceof PawlException)) {
+        throw e;
+      }
+      responder.fail(requestErrors.reportError(e));
     }
   }
 
@@ -627,7 +637,8 @@ final class ControlLoop implements NodeLoop {
                       peers,
                       () -> getCatalogStatus().membership()),
                   probe,
-                  controller::classifyNodes),
+                  controller::classifyNodes,
+                  requestErrors),
               controller);
     }
 

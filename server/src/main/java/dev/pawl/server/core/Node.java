@@ -24,6 +24,7 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.sandbox.api.GuestRuntime;
@@ -52,6 +53,7 @@ public final class Node {
   private final NodeMemory memory;
   private final Authenticator authenticator;
   private final ReplicaEventLog eventLog = new ReplicaEventLog();
+  private final RequestErrors requestErrors;
   private volatile boolean isStopping;
 
   /**
@@ -67,6 +69,7 @@ public final class Node {
       throw new IllegalArgumentException("a node needs at least 2 loops, but has " + loops.size());
     }
     Clock clock = environment.getClock();
+    requestErrors = new RequestErrors(environment::onRequestError);
     GuestRuntime runtime = environment.getGuestRuntime();
     modules =
         new ModuleCache(
@@ -101,7 +104,8 @@ public final class Node {
               runtime,
               modules,
               forwarding,
-              environment.createQueryEvaluator(resources.executor()));
+              environment.createQueryEvaluator(resources.executor()),
+              requestErrors);
       hostingLoops.add(
           new PartitionLoop(
               loopIndex,
@@ -124,7 +128,14 @@ public final class Node {
     partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor, stageLatencies);
     controlLoop =
         new ControlLoop(
-            settings, bootId, environment, loops.getFirst(), partitionLoops, modules, eventLog);
+            settings,
+            bootId,
+            environment,
+            loops.getFirst(),
+            partitionLoops,
+            modules,
+            eventLog,
+            requestErrors);
     authenticator =
         new Authenticator(
             settings.operatorTokens(),
@@ -156,6 +167,10 @@ public final class Node {
   public void resizeModuleCache() {
     long freeBytes = memory.getFreePinnedBytes();
     modules.setAvailableBytes(modules.getResidentBytes() + Math.min(freeBytes, freeBytes / 2));
+  }
+
+  public RequestErrors getRequestErrors() {
+    return requestErrors;
   }
 
   public ReplicaEventLog getEventLog() {

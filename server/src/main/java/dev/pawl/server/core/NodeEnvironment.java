@@ -72,6 +72,14 @@ public interface NodeEnvironment extends PeerDirectory {
   /** Requires that every session that fails {@link Node#isValid} be closed. Called on loop 0. */
   void onTokensRevoked();
 
+  /**
+   * Takes an unexpected exception that has changed no replicated state, on any loop. Its request
+   * fails with {@code INTERNAL}, unless this throws, as it does in a simulation.
+   */
+  default void onRequestError(RuntimeException error) {
+    throw error;
+  }
+
   /** Returns whether the data directory held damaged files, set aside, when the node started. */
   default boolean hasQuarantinedData() {
     return false;

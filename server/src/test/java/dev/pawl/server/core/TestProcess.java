@@ -32,6 +32,13 @@ final class TestProcess implements NodeEnvironment {
   final Set<Integer> contactedPeerIds = new TreeSet<>();
   final Pool modulePool = new Pool("module_bytes", 1L << 40);
   int revocationCount;
+
+  /** While set, a request that throws fails as in production, instead of failing the test. */
+  boolean toleratesRequestErrors;
+
+  /** While set, each reading of the process's usage throws. */
+  boolean isUsageBroken;
+
   boolean hasQuarantinedData;
   boolean hasRecovered;
 
@@ -142,6 +149,9 @@ final class TestProcess implements NodeEnvironment {
 
   @Override
   public ProcessUsage getProcessUsage() {
+    if (isUsageBroken) {
+      throw new IllegalStateException("injected");
+    }
     return new ProcessUsage(nodeId, 0, 0);
   }
 
@@ -164,6 +174,13 @@ final class TestProcess implements NodeEnvironment {
   @Override
   public void onTokensRevoked() {
     revocationCount++;
+  }
+
+  @Override
+  public void onRequestError(RuntimeException error) {
+    if (!toleratesRequestErrors) {
+      throw error;
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.memory.ResourceUsage;
+import dev.pawl.engine.state.rows.DeferredErrors;
 import dev.pawl.engine.state.rows.RowKind;
 import dev.pawl.engine.state.rows.RowKind.TableLoad;
 import dev.pawl.engine.state.rows.StreamState;
@@ -20,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -257,9 +259,9 @@ public final class InstanceCache implements RowKind {
     }
   }
 
-  /** Reads, in order, the next keys that the store has for a module. */
+  /** Reads, in order, the next keys that the store has for a module; see {@link DeferredErrors}. */
   public void readStoredKeys(
-      int moduleId, byte @Nullable [] afterKey, Consumer<StoredKeys> callback) {
+      int moduleId, byte @Nullable [] afterKey, Consumer<Supplier<StoredKeys>> callback) {
     KeyRange all = Table.INSTANCES.getRange(moduleId);
     KeyRange range =
         afterKey == null
@@ -268,12 +270,14 @@ public final class InstanceCache implements RowKind {
     replica
         .getStore()
         .read(
-            store -> {
-              List<KeyValue> rows = store.scan(range, WARM_CHUNK_BYTES);
-              boolean isLast =
-                  rows.isEmpty() || store.scan(all.startAfter(rows.getLast().key()), 1).isEmpty();
-              return new StoredKeys(rows.stream().map(InstanceRows::viewKey).toList(), isLast);
-            },
+            DeferredErrors.wrapQuery(
+                store -> {
+                  List<KeyValue> rows = store.scan(range, WARM_CHUNK_BYTES);
+                  boolean isLast =
+                      rows.isEmpty()
+                          || store.scan(all.startAfter(rows.getLast().key()), 1).isEmpty();
+                  return new StoredKeys(rows.stream().map(InstanceRows::viewKey).toList(), isLast);
+                }),
             callback);
   }
 

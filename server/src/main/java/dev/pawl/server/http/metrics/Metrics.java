@@ -105,6 +105,11 @@ public final class Metrics {
       writeMetric(
           text, name, event.getDescription(), nativeTier == null ? 0 : nativeTier.getCount(event));
     }
+    writeMetric(
+        text,
+        "request_errors_total",
+        "Requests that failed with an unexpected exception",
+        node.getRequestErrors().getUnexpectedCount());
     writeAckLatency(text);
     writeStages(text);
     writeMetric(

@@ -113,6 +113,8 @@ public final class WalReaders implements AutoCloseable {
             }
           } catch (IOException error) {
             visitor.onDamage(String.valueOf(error.getMessage()));
+          } catch (RuntimeException error) {
+            visitor.onError(error);
           }
           onDone.run();
         });
