@@ -54,7 +54,7 @@ class RequestErrorsTest {
   private static final String LONG_SCRIPT = "burn 600000";
 
   /** A partition whose rows are in the store, and whose instances all need a conversion. */
-  private static final class FaultyPartition {
+  static final class FaultyPartition {
     final PartitionFixture fixture = new PartitionFixture(64 << 20);
     final List<RuntimeException> errors = new ArrayList<>();
     final long sinceMillis;

@@ -139,7 +139,8 @@ public final class QueryWorkers {
         }
       } catch (PawlException e) {
         failure = e.toFailure();
-      } catch (RuntimeException | StackOverflowError e) {
+      } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
+        // The evaluator is a library, and an evaluation changes nothing that others share.
         LOG.error("A query of tenant {} failed unexpectedly", tenantId, e);
         failure = Failure.of(ErrorCode.INTERNAL, "the query failed; the node's log has the cause");
       }
