@@ -36,7 +36,10 @@ curl -sS -o /dev/null -H "Authorization: Bearer $token" "$url/v1/tenants/acme/st
 
 for label in 'first query' 'second query' 'third query'; do
   time_query "$label" 'state.speed > 90'
-  jq -r '.instances[].key' "$directory/response.json" >>"$directory/actual"
+  while jq -r '.instances[].key' "$directory/response.json" >>"$directory/actual" &&
+    page_token=$(jq -er .next_page_token "$directory/response.json"); do
+    time_query '  next page' 'state.speed > 90' --data-urlencode "page_token=$page_token"
+  done
 done
 time_query 'count' 'state.speed > 90' -d count=true
 time_query 'exponential expression' "[key]$(printf '.map(x, x + x + x + x)%.0s' {1..20}) == []"
