@@ -95,4 +95,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Many test classes have their own nodes, and mostly wait for them. -->
+          <forkCount>0.0625C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

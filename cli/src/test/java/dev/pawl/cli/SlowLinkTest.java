@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
@@ -79,7 +78,7 @@ class SlowLinkTest {
       module stats @/gps/echo
       module versions @/gps/echo
       outputs @/gps --subscription default
-      send @/gps --file FILE --source second
+      send @/gps --file MESSAGES --source second
       source delete @/gps first
       source list @/gps
       stream list @
@@ -147,13 +146,14 @@ class SlowLinkTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "slowCommands", matches = "true")
   void commandsSucceedOverASlowDistantLink() throws Exception {
     List<String> commands = COMMANDS.lines().toList();
     Path file =
         Files.writeString(
-            directory.resolve("row.json"),
-            "{\"key\": \"key\", \"payload\": 1, \"state_base64\": \"AA==\"}\n");
+            directory.resolve("row.json"), "{\"key\": \"key\", \"state_base64\": \"AA==\"}\n");
+    Path messages =
+        Files.writeString(
+            directory.resolve("messages.json"), "{\"key\": \"key\", \"payload\": 1}\n");
     try (PawlClient near = initCluster(63);
         Producer producer = near.createProducer()) {
       for (int index = 0; index < commands.size(); index++) {
@@ -167,7 +167,11 @@ class SlowLinkTest {
 
     List<CompletableFuture<CommandResult>> results = new ArrayList<>();
     for (String command : commands) {
-      String line = command.replace("@", "t" + results.size()).replace("FILE", file.toString());
+      String line =
+          command
+              .replace("@", "t" + results.size())
+              .replace("FILE", file.toString())
+              .replace("MESSAGES", messages.toString());
       results.add(
           CompletableFuture.supplyAsync(() -> timeCommand(line), Thread::startVirtualThread));
     }
