@@ -19,6 +19,7 @@ public final class RecordingHost implements RestartableHost {
   byte[] input = "payload".getBytes(UTF_8);
   private final byte[] key = "bus-14".getBytes(UTF_8);
 
+  int randomCount;
   public boolean isReplay;
   public int tenantId;
 
@@ -127,6 +128,7 @@ public final class RecordingHost implements RestartableHost {
 
   @Override
   public long nextRandom() {
+    randomCount++;
     return RANDOM_VALUE;
   }
 

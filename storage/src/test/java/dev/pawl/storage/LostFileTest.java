@@ -1,6 +1,7 @@
 package dev.pawl.storage;
 
 import static dev.pawl.storage.TestNode.createBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +57,29 @@ class LostFileTest {
 
     node.restart();
     assertThat(node.getLog(1).getLastIndex()).isEqualTo(2 * ENTRY_COUNT);
+  }
+
+  /** A snapshot is written in steps, so the test can delete its file between any two. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsARunWhoseFileIsDeletedWhileItIsWritten(int chunkCountAtDeletion) throws IOException {
+    List<Path> oldFiles = node.listFiles("data/state", ".run");
+    SnapshotStore.SnapshotSink sink = node.getStore(2).beginInstall();
+    Map<String, String> expectedRows = new HashMap<>();
+    for (int count = 1; count <= 3; count++) {
+      String key = "key" + count;
+      String value = Integer.toString(count).repeat(262_200);
+      expectedRows.put(key, value);
+      List<KeyValue> chunk = List.of(new KeyValue(key.getBytes(UTF_8), value.getBytes(UTF_8)));
+      node.awaitCallback(onWritten -> sink.writeChunk(chunk, onWritten));
+      if (count == chunkCountAtDeletion) {
+        deleteFile(node.listFiles("data/state", ".run").get(oldFiles.size()));
+      }
+    }
+    node.awaitCallback(sink::commit);
+    node.restart();
+
+    assertThat(node.readRows(2)).isEqualTo(expectedRows);
   }
 
   @Test

@@ -167,7 +167,7 @@ public final class Interpreter implements GuestExecutor {
         machine.chargeBytes((long) module.globals().length * Long.BYTES);
         enterFunction(entry);
       }
-      hasEnded = execute(module, host);
+      hasEnded = wasi.isPending() ? resumeWasiCall() : execute(module, host);
     } catch (Trap e) {
       trap = e;
     } finally {
@@ -186,6 +186,12 @@ public final class Interpreter implements GuestExecutor {
       trap = trap == null ? null : new Trap(trap.getMessage() + describeTrapContext(module));
     }
     return hasEnded;
+  }
+
+  /** Such a call has been charged more than a slice, so {@link #execute} has stopped after it. */
+  private boolean resumeWasiCall() {
+    wasi.resume();
+    return false;
   }
 
   /** Returns the text that follows the reason of the last trap. */

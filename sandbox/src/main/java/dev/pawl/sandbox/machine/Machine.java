@@ -55,6 +55,9 @@ public final class Machine {
   /** The callback's fuel beyond the {@link #horizon}. */
   public long reservedWords;
 
+  /** The fuel of a whole slice, even if the callback has less left. */
+  public long sliceWords;
+
   /** The address of register 0 of the current function. */
   public long frame;
 
@@ -156,9 +159,10 @@ public final class Machine {
   /** Sets the horizon to the end of a slice of {@code sliceFuel}, or of the remaining fuel. */
   public void startSlice(long sliceFuel) {
     long remainingWords = getRemainingWords();
-    long sliceWords = Math.min(sliceFuel / FUEL_PER_WORD, remainingWords);
-    horizon = pc + sliceWords;
-    reservedWords = remainingWords - sliceWords;
+    sliceWords = sliceFuel / FUEL_PER_WORD;
+    long availableWords = Math.min(sliceWords, remainingWords);
+    horizon = pc + availableWords;
+    reservedWords = remainingWords - availableWords;
   }
 
   /** Charges the fuel of {@code wordCount} instructions, and traps if none is left. */

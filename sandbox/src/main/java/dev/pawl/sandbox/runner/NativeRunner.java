@@ -164,6 +164,11 @@ public final class NativeRunner implements AutoCloseable {
   private Status runToSliceEnd(long sliceFuel) {
     machine.startSlice(sliceFuel);
     try {
+      if (wasi.isPending()) {
+        wasi.resume();
+        endHostCall();
+        return Status.SUSPENDED;
+      }
       while (true) {
         if (machine.getRemainingWords() < 0 || !tryPublishMemorySize()) {
           return Status.FELL_BACK;
@@ -276,7 +281,14 @@ public final class NativeRunner implements AutoCloseable {
       case Stubs.MISSED_BLOCK -> accessRange(getGuestOperand(RAX), 1);
       default -> checkExit(false);
     }
-    memory.endHostCall(machine.memory.getBytes());
+    endHostCall();
+  }
+
+  /** A pending call has been charged more than a slice, and keeps its ranges for the next. */
+  private void endHostCall() {
+    if (!wasi.isPending()) {
+      memory.endHostCall(machine.memory.getBytes());
+    }
   }
 
   /** The last globals are the lengths of the passive segments, which are 0 once dropped. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.sandbox.api.GuestHost;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Turns one callback's writes to standard output and standard error into log lines, since runtimes
@@ -14,6 +15,8 @@ final class StandardStreams {
   private static final int STANDARD_OUTPUT = 1;
   private static final int MAX_LINE_BYTES = 512;
   private static final int MAX_ERROR_TEXT_BYTES = 2048;
+  private static final byte[] PANIC_PREFIX = "panic: ".getBytes(UTF_8);
+  private static final byte[] FATAL_ERROR_PREFIX = "fatal error: ".getBytes(UTF_8);
 
   private final ByteBuffer outputLine = ByteBuffer.allocate(MAX_LINE_BYTES);
   private final ByteBuffer errorLine = ByteBuffer.allocate(MAX_LINE_BYTES);
@@ -64,8 +67,7 @@ final class StandardStreams {
 
   private void keepErrorLine() {
     if (!hasPanic) {
-      String line = decode(errorLine);
-      hasPanic = line.startsWith("panic: ") || line.startsWith("fatal error: ");
+      hasPanic = hasErrorPrefix(PANIC_PREFIX) || hasErrorPrefix(FATAL_ERROR_PREFIX);
       if (hasPanic || errorText.remaining() <= errorLine.position()) {
         errorText.clear();
       }
@@ -75,6 +77,11 @@ final class StandardStreams {
     } else {
       errorText.limit(errorText.position());
     }
+  }
+
+  private boolean hasErrorPrefix(byte[] prefix) {
+    return errorLine.position() >= prefix.length
+        && Arrays.equals(errorLine.array(), 0, prefix.length, prefix, 0, prefix.length);
   }
 
   private static String decode(ByteBuffer buffer) {

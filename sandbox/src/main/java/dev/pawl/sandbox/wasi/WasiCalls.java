@@ -1,6 +1,7 @@
 package dev.pawl.sandbox.wasi;
 
 import static dev.pawl.sandbox.code.Instruction.FIRST_LOCAL;
+import static java.util.Objects.requireNonNull;
 
 import dev.pawl.sandbox.api.GuestHost;
 import dev.pawl.sandbox.api.Trap;
@@ -51,6 +52,7 @@ public final class WasiCalls {
   private long sleptNanos;
 
   private boolean hasBeenCalled;
+  private @Nullable Transfer pendingTransfer;
 
   public WasiCalls(Machine machine) {
     this.machine = machine;
@@ -61,6 +63,7 @@ public final class WasiCalls {
     if (hasBeenCalled) {
       hasBeenCalled = false;
       sleptNanos = 0;
+      pendingTransfer = null;
       streams.clear();
     }
   }
@@ -77,7 +80,22 @@ public final class WasiCalls {
     return streams.getErrorText();
   }
 
-  /** Executes a {@link Op#CALL_WASI} word. {@code host} is null during initialization. */
+  /** Returns whether the last call has used up its slice, and must {@link #resume} in the next. */
+  public boolean isPending() {
+    return pendingTransfer != null;
+  }
+
+  /** Runs one slice of the pending call. The guest must not run until that call has ended. */
+  public void resume() {
+    if (requireNonNull(pendingTransfer).runSlice(Math.max(1, machine.sliceWords))) {
+      pendingTransfer = null;
+    }
+  }
+
+  /**
+   * Executes a {@link Op#CALL_WASI} word; see {@link #isPending}. {@code host} is null during
+   * initialization.
+   */
   public void execute(long word, @Nullable GuestHost host) {
     hasBeenCalled = true;
     machine.charge(CALL_WORDS);
@@ -137,27 +155,18 @@ public final class WasiCalls {
   private int fillRandom(int address, int length, GuestHost host) {
     ByteBuffer range = accessRange(address, Integer.toUnsignedLong(length));
     machine.charge(length);
-    long bits = 0;
-    for (int index = 0; index < length; index++) {
-      bits = index % Long.BYTES == 0 ? host.nextRandom() : bits >>> Byte.SIZE;
-      range.put(index, (byte) bits);
-    }
-    return SUCCESS;
+    return startTransfer(new RandomFill(range, host));
   }
 
   private int write(int descriptor, int vectorAddress, int entryCount, GuestHost host) {
     ByteBuffer vector = accessVector(vectorAddress, entryCount, IOVEC_BYTES);
-    int writtenBytes = 0;
-    for (int offset = 0; offset < vector.limit(); offset += IOVEC_BYTES) {
-      int address = vector.getInt(offset);
-      int length = vector.getInt(offset + Integer.BYTES);
-      byte[] memory = machine.accessMemory(address, length);
-      // The host handles each byte, and each may end a line.
-      machine.charge(length);
-      streams.write(descriptor, memory, address, length, host);
-      writtenBytes += length;
-    }
-    return storeInt(getArgument(3), writtenBytes);
+    return startTransfer(new VectorWrite(descriptor, vector, host));
+  }
+
+  private int startTransfer(Transfer transfer) {
+    pendingTransfer = transfer;
+    resume();
+    return SUCCESS;
   }
 
   /** Reports the subscription that is ready first. A descriptor always is. */
@@ -225,5 +234,80 @@ public final class WasiCalls {
     return ByteBuffer.wrap(machine.memory.getBytes())
         .slice(address, (int) length)
         .order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /**
+   * The work of a call that may outlast a slice. It is charged in advance, as if it took one step,
+   * so its fuel and its traps do not depend on the slices.
+   */
+  private interface Transfer {
+    /**
+     * Does the work that about {@code maxWords} have paid for, and returns whether it has ended.
+     */
+    boolean runSlice(long maxWords);
+  }
+
+  private record RandomFill(ByteBuffer range, GuestHost host) implements Transfer {
+    @Override
+    public boolean runSlice(long maxWords) {
+      long end = Math.min(range.limit(), range.position() + maxWords);
+      while (range.position() < end) {
+        long bits = host.nextRandom();
+        if (range.remaining() >= Long.BYTES) {
+          range.putLong(bits);
+        } else {
+          for (; range.hasRemaining(); bits >>>= Byte.SIZE) {
+            range.put((byte) bits);
+          }
+        }
+      }
+      return !range.hasRemaining();
+    }
+  }
+
+  private final class VectorWrite implements Transfer {
+    private final int descriptor;
+    private final ByteBuffer vector;
+    private final GuestHost host;
+    private int writtenBytes;
+
+    // The rest of the current entry.
+    private int address;
+    private int remainingBytes;
+
+    VectorWrite(int descriptor, ByteBuffer vector, GuestHost host) {
+      this.descriptor = descriptor;
+      this.vector = vector;
+      this.host = host;
+    }
+
+    @Override
+    public boolean runSlice(long maxWords) {
+      for (long words = 0; remainingBytes > 0 || vector.hasRemaining(); ) {
+        if (words >= maxWords) {
+          return false;
+        } else if (remainingBytes == 0) {
+          startEntry();
+          words += WORDS_PER_VECTOR_ENTRY;
+        } else {
+          int length = (int) Math.min(remainingBytes, maxWords - words);
+          streams.write(descriptor, machine.memory.getBytes(), address, length, host);
+          address += length;
+          remainingBytes -= length;
+          words += length;
+        }
+      }
+      storeInt(getArgument(3), writtenBytes);
+      return true;
+    }
+
+    private void startEntry() {
+      address = vector.getInt();
+      remainingBytes = vector.getInt();
+      var _ = machine.accessMemory(address, remainingBytes);
+      // The host handles each byte, and each may end a line.
+      machine.charge(remainingBytes);
+      writtenBytes += remainingBytes;
+    }
   }
 }

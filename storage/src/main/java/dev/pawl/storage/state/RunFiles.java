@@ -283,11 +283,14 @@ final class RunFiles {
     if (file == null) {
       long number = lastFileNumber.incrementAndGet();
       file = new RunFile(number, getPath(number));
-      Path path = file.path;
-      awaitSpace(() -> FileOperations.tryCreateFile(files, path, FileSystem.BLOCK_BYTES));
-      setSize(file, FileSystem.BLOCK_BYTES);
+      createFile(file, FileSystem.BLOCK_BYTES);
     }
     return new Output(file, expectedBytes);
+  }
+
+  private void createFile(RunFile file, long sizeBytes) throws IOException {
+    awaitSpace(() -> FileOperations.tryCreateFile(files, file.path, sizeBytes));
+    setSize(file, sizeBytes);
   }
 
   synchronized void recycle(RunFile file) {
@@ -436,7 +439,7 @@ final class RunFiles {
   final class Output implements Closeable {
     private final RunFile file;
     private final long expectedBytes;
-    private final FileHandle handle;
+    private FileHandle handle;
     private boolean isOpen = true;
     private long offset;
 
@@ -450,7 +453,7 @@ final class RunFiles {
     void append(ByteBuffer bytes) throws IOException {
       long end = offset + bytes.remaining();
       if (end > file.sizeBytes) {
-        awaitSpace(() -> tryExtend(end));
+        extendFile(end);
       }
       long startNanos = clock.getMonotonicNanos();
       handle.write(bytes, offset);
@@ -463,6 +466,9 @@ final class RunFiles {
 
     /** Makes the content durable, and passes the file to the caller. */
     RunFile finish() throws IOException {
+      if (!files.exists(file.path)) {
+        recreateFile(offset);
+      }
       if (file.sizeBytes == offset
           || file.sizeBytes > offset * MAX_SIZE_RATIO
           || hasStaleTail(file, offset)) {
@@ -481,6 +487,32 @@ final class RunFiles {
         handle.close();
         recycle(file);
       }
+    }
+
+    private void extendFile(long requiredBytes) throws IOException {
+      try {
+        awaitSpace(() -> tryExtend(requiredBytes));
+      } catch (NoSuchFileException _) {
+        recreateFile(requiredBytes);
+      }
+    }
+
+    /** Replaces a file that was deleted. Its content stays readable while its handle is open. */
+    private void recreateFile(long sizeBytes) throws IOException {
+      damageCounter.record(
+          new DamagedDataException(file.path + " is missing"),
+          "A run's file was deleted while it was written; it is written again");
+      createFile(file, sizeBytes);
+      ByteBuffer buffer = acquireBuffer();
+      try (FileHandle deleted = handle) {
+        handle = files.open(file.path, FileSystem.Access.DIRECT);
+        for (long start = 0; start < offset; start += RunWriter.WRITE_BYTES) {
+          int length = (int) Math.min(RunWriter.WRITE_BYTES, offset - start);
+          handle.write(buffer.clear().put(deleted.readBytes(start, length)).flip(), start);
+        }
+      }
+      releaseBuffer(buffer);
+      writtenBytes.addAndGet(offset);
     }
 
     /** Allocates ahead of {@code requiredBytes}, unless the volume is nearly full. */
