@@ -14,6 +14,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.values.InstanceQuery;
 import dev.pawl.protocol.values.InstanceQuery.Summary;
 import dev.pawl.server.rendering.QueryRows;
+import dev.pawl.server.rendering.Row;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -87,7 +88,11 @@ final class InstanceListCommand extends ClientCommand {
               || instance.moduleVersion() != module.getTargetVersion(instance.key())) {
             selectedCount.incrementAndGet();
             if (!isCountOnly) {
-              printer.printRow(QueryRows.describeMatch(query, instance));
+              Row row = QueryRows.describeMatch(query, instance);
+              printer.printRow(
+                  printsJson && fields == null
+                      ? row.add("layout", findLayout(module, instance))
+                      : row);
             }
           }
           listedCount.incrementAndGet();
@@ -103,5 +108,13 @@ final class InstanceListCommand extends ClientCommand {
       }
     }
     return new Summary(selectedCount.get(), summary.unreadableCount(), summary.unreadableSamples());
+  }
+
+  /** Returns null for a version that is newer than {@code module}, or lost. */
+  private static @Nullable Integer findLayout(ModuleDefinition module, Instance instance) {
+    return module
+        .findVersion(instance.moduleVersion())
+        .map(ModuleDefinition.Version::layout)
+        .orElse(null);
   }
 }

@@ -64,7 +64,7 @@ final class ModuleRunCommand implements Callable<Integer> {
       names = "--time-field",
       paramLabel = "NAME",
       description =
-          "Runs each message at the time in this column, field or path of fields, and fires the timers before it.")
+          "Sorts the messages by the time in this column, field or path of fields, and runs each at that time.")
   private @Nullable String timeField;
 
   @Option(
@@ -124,23 +124,24 @@ final class ModuleRunCommand implements Callable<Integer> {
         InstanceStateReader.readInstances(input, runner::putInstance);
       }
     }
-    if (timeField == null) {
-      runner.startClock((startTime == null ? Instant.now() : startTime).toEpochMilli());
-    }
     try (RowReader reader = inputOptions.open(inputFile, /* mayGrow= */ false)) {
       InputOptions.reportTitles(reader, spec.commandLine().getErr());
-      for (InputRow row = reader.readRow(); row != null; row = reader.readRow()) {
-        if (timeField == null) {
+      if (timeField == null) {
+        runner.startClock((startTime == null ? Instant.now() : startTime).toEpochMilli());
+        for (InputRow row = reader.readRow(); row != null; row = reader.readRow()) {
           runner.deliverMessage(row);
           runner.advanceClock(interval.toMillis());
-        } else {
-          runner.advanceClockTo(new RecordedTimes(timeField).readTimeMillis(row));
-          runner.deliverMessage(row);
+          printer.flush();
         }
-        printer.flush();
+      } else {
+        for (RecordedTimes.TimedRow timed : new RecordedTimes(timeField).readSortedRows(reader)) {
+          runner.advanceClockTo(timed.timeMillis());
+          runner.deliverMessage(timed.row());
+        }
       }
     }
     runner.advanceClock(finalAdvance.toMillis());
+    runner.convertIdleInstances();
     runner.getInstancesByKey().forEach(report::printInstance);
     report.printSummary();
     printer.flush();

@@ -18,8 +18,8 @@ final class ModuleRunReport {
   /**
    * Why a callback ran.
    *
-   * @param kind {@code line} or {@code timer}
-   * @param number the input's line number or the timer's id
+   * @param kind {@code line}, {@code timer} or {@code upgrade}
+   * @param number the input's line number, the timer's id or the state's layout
    */
   record Cause(String key, long timeMillis, String kind, long number) {}
 
@@ -58,6 +58,11 @@ final class ModuleRunReport {
       trapCount++;
       printEvent("trap", cause, result.trap(), "reason", result.trap());
     }
+  }
+
+  void addSkippedMessage(Cause cause) {
+    String reason = "on_upgrade trapped, so a cluster would run the earlier binary";
+    printEvent("skip", cause, reason, "reason", reason);
   }
 
   void addSend(Cause cause, String stream, DetachedInstance.Send send) {

@@ -136,6 +136,7 @@ class ClientCommandsTest extends ClientCommandsTestBase {
 
     CommandResult matches = run(list);
     assertThat(matches.parseColumn("key")).containsExactly("fast");
+    assertThat(matches.parseColumn("layout")).containsExactly("1");
     assertThat(matches.err()).contains("unreadable instances: 1", "binary: the state is not JSON");
     assertThat(run(concatenate(list, "--fields", "speed")).parseRecord())
         .hasToString("{\"key\":\"fast\",\"fields\":{\"speed\":93}}");

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ModuleRunTest {
@@ -53,6 +54,19 @@ class ModuleRunTest {
           (call $emit (i32.const 0) (i32.const 8))
           (call $timer_set (i32.const 0) (i64.const 0)))
         (func (export "on_timer") (param i32) (call $tick)))
+      """;
+
+  private static final String CONVERTING_SCRIPT =
+      """
+      export const stateVersion = 3, oldestStateVersion = 1;
+      export function onUpgrade(layout, context) {
+        if (context.key === "failing") throw new Error("no");
+        if (context.key === "cancelled") context.cancelTimer(1);
+        context.state.n *= 1000;
+        context.emit(Date.now());
+      }
+      export function onMessage(message, context) { context.emit(++context.state.n); }
+      export function onTimer(id, context) { context.emit(context.state.n); }
       """;
 
   @TempDir Path directory;
@@ -194,7 +208,6 @@ class ModuleRunTest {
     assertThat(runModule(ECHO_MODULE, "", "--interval=-1s").exitStatus()).isEqualTo(2);
   }
 
-  /** The last report is late, and so runs at the time of the one before it. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -202,7 +215,15 @@ class ModuleRunTest {
         "1767225610000",
         "1767225610.0",
         "2026-01-01T01:00:10+01:00",
-        "2026-01-01 00:00:10"
+        "2026-01-01 00:00:10",
+        "2026-01-01 00:00:10 UTC",
+        "2026-01-01T00:00:10.000+0000",
+        "2025-12-31T22:30:10-0130",
+        "2026-01-01 02:00:10+02",
+        "2026-01-01 02:00:10 +0200",
+        "2026-01-01T01:00:10+01:00[Europe/Paris]",
+        "20260101T000010Z",
+        "20260101000010"
       })
   void runsAtRecordedTimesFromAStartingState(String time) throws IOException {
     String state =
@@ -215,12 +236,103 @@ class ModuleRunTest {
 
     assertThat(result.assertSuccess().out())
         .containsSubsequence(
-            "8@1767225600000", "timer@1767225605000", "9@1767225610000", "10@1767225610000");
+            "8@1767225600000", "9@1767225601000", "timer@1767225605000", "10@1767225610000");
+  }
+
+  @Test
+  void exportThatIsGroupedByKeyRunsInTheOrderOfItsTimes() throws IOException {
+    String csv = "ID,AT\na,1767225600\na,1767225609\nb,1767225601\nb,1767225609\n";
+    String script =
+        """
+        export function onMessage(message, context) { context.emit(Date.now()); context.setTimer(1, Date.now() + 5000); }
+        export function onTimer(id, context) { context.emit(Date.now()); }
+        """;
+
+    assertThat(runRecorded(script, csv, "").assertSuccess().out())
+        .startsWith(
+            """
+            output a (line 2): 1767225600000
+            output b (line 4): 1767225601000
+            output a (timer 1): 1767225605000
+            output b (timer 1): 1767225606000
+            output a (line 3): 1767225609000
+            output b (line 5): 1767225609000
+            """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1767225000000, 1767225000000", "1767225600000, 1767225600000", "0, 1767225600000"})
+  void listedTimerFiresBeforeALaterFirstRow(long deadlineMillis, long expectedMillis)
+      throws IOException {
+    String state =
+        """
+        {"key": "a", "state_base64": "eyJuIjo3fQ==", "timers": [{"id": 1, "deadline_millis": %d}]}"""
+            .formatted(deadlineMillis);
+
+    assertThat(runRecorded("id,at\na,1767225600\n", state).assertSuccess().out())
+        .containsSubsequence("timer@" + expectedMillis, "8@1767225600000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"43223.63", "20180503", "180503150957", "201805031509", "2026-02-30T00:00:00Z"})
+  void refusesANumberOfAnotherFormOrAnImpossibleDate(String time) throws IOException {
+    runRecorded("id,at\na," + time + "\n", "").assertFailure("line 2", "ISO 8601");
+  }
+
+  @Test
+  void convertsEachOldStateOnceBeforeItsFirstCallbackOrAtTheEnd() throws IOException {
+    String timer = ", \"timers\": [{\"id\": 1, \"deadline_millis\": 1767225601000}]";
+    String states =
+        createListedState("sent", 1, "")
+            + createListedState("current", 3, "")
+            + createListedState("due", 2, timer)
+            + createListedState("cancelled", 2, timer)
+            + createListedState("idle", 2, "")
+            + createListedState("failing", 2, timer);
+    String csv =
+        "id,at\nsent,1767225600\ncurrent,1767225602\nfailing,1767225602\nsent,1767225603\n";
+
+    CommandResult result = runRecorded(CONVERTING_SCRIPT, csv, states);
+
+    result.assertFailure("1 of the callbacks trapped");
+    assertThat(result.out().lines().filter(line -> line.matches("(output|skip|state) .*")))
+        .containsExactly(
+            "output sent (upgrade 1): 1767225600000",
+            "output sent (line 2): 7001",
+            "output cancelled (upgrade 2): 1767225601000",
+            "output due (upgrade 2): 1767225601000",
+            "output due (timer 1): 7000",
+            "output current (line 3): 8",
+            "skip   failing (line 4): on_upgrade trapped, so a cluster would run the earlier binary",
+            "output sent (line 5): 7002",
+            "output idle (upgrade 2): 1767225603000",
+            "state  cancelled: {\"n\":7000}",
+            "state  current: {\"n\":8}",
+            "state  due: {\"n\":7000}",
+            "state  failing: {\"n\":7}; timer 1 at 2026-01-01T00:00:01Z",
+            "state  idle: {\"n\":7000}",
+            "state  sent: {\"n\":7002}");
+  }
+
+  @Test
+  void refusesAListedStateOfAnUnacceptedOrUnknownLayout() throws IOException {
+    runRecorded(CONVERTING_SCRIPT, "id,at\n", createListedState("a", 4, ""))
+        .assertFailure("line 1", "layout 4");
+    runRecorded(CONVERTING_SCRIPT, "id,at\n", createListedState("a", null, ""))
+        .assertFailure("line 1", "no layout");
+  }
+
+  private static String createListedState(String key, Integer layout, String fields) {
+    return """
+        {"key": "%s", "module_version": 9, "layout": %d, "state_base64": "eyJuIjo3fQ=="%s}
+        """
+        .formatted(key, layout, fields);
   }
 
   @Test
   void refusesAnInvalidTimeOrTimer() throws IOException {
-    runRecorded("id,at\na,1\na,noon\n", "").assertFailure("line 3", "ISO 8601");
+    runRecorded("id,at\na,1767225600\na,noon\n", "").assertFailure("line 3", "ISO 8601");
     runRecorded("id,at\na,1767225600000000\n", "").assertFailure("line 2", "ISO 8601");
     runRecorded("id,time\na,1\n", "").assertFailure("line 2", "missing time field");
     runRecorded(
@@ -234,6 +346,10 @@ class ModuleRunTest {
         export function onMessage(message, context) { context.emit(++context.state.n + "@" + Date.now()); }
         export function onTimer(id, context) { context.emit("timer@" + Date.now()); }
         """;
+    return runRecorded(script, csv, states);
+  }
+
+  private CommandResult runRecorded(String script, String csv, String states) throws IOException {
     return CommandResult.execute(
         "module",
         "run",

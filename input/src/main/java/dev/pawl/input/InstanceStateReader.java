@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,9 @@ public final class InstanceStateReader {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
-  private record Line(long number, InstanceState state) {}
+  /** A line of a listing. {@code layout} is null if the line has none. */
+  public record ListedInstance(
+      long lineNumber, InstanceState state, List<Timer> timers, @Nullable Integer layout) {}
 
   private InstanceStateReader() {}
 
@@ -52,22 +54,22 @@ public final class InstanceStateReader {
       throws IOException {
     try (JsonParser parser = createParser(input)) {
       long count = 0;
-      for (Line line; (line = readNext(parser, overwrites, null)) != null; count++) {
-        action.accept(line.state(), line.number());
+      for (ListedInstance line;
+          (line = readNext(parser, overwrites, /* isImport= */ true)) != null;
+          count++) {
+        action.accept(line.state(), line.lineNumber());
       }
       return count;
     }
   }
 
-  /** Passes each state to {@code action} with its {@code timers}, which an import ignores. */
-  public static void readInstances(InputStream input, BiConsumer<InstanceState, List<Timer>> action)
+  /** Passes each line to {@code action}, with the timers and the layout that an import ignores. */
+  public static void readInstances(InputStream input, Consumer<ListedInstance> action)
       throws IOException {
     try (JsonParser parser = createParser(input)) {
-      List<Timer> timers = new ArrayList<>();
-      for (Line line;
-          (line = readNext(parser, /* overwrites= */ true, timers)) != null;
-          timers.clear()) {
-        action.accept(line.state(), List.copyOf(timers));
+      for (ListedInstance line;
+          (line = readNext(parser, /* overwrites= */ true, /* isImport= */ false)) != null; ) {
+        action.accept(line);
       }
     }
   }
@@ -111,14 +113,10 @@ public final class InstanceStateReader {
         : new Timer(id, deadlineMillis);
   }
 
-  /** Adds the line's timers to {@code timers}, unless that is null. */
-  private static @Nullable Line readNext(
-      JsonParser parser, boolean overwrites, @Nullable List<Timer> timers) throws IOException {
+  private static @Nullable ListedInstance readNext(
+      JsonParser parser, boolean overwrites, boolean isImport) throws IOException {
     try {
-      return parser.nextToken() == null
-          ? null
-          : new Line(
-              parser.currentTokenLocation().getLineNr(), readObject(parser, overwrites, timers));
+      return parser.nextToken() == null ? null : readObject(parser, overwrites, isImport);
     } catch (JsonProcessingException e) {
       throw createError(parser, ErrorCode.INVALID_ARGUMENT, JsonRowReader.describeSyntaxError(e));
     } catch (IllegalArgumentException e) {
@@ -129,8 +127,11 @@ public final class InstanceStateReader {
     }
   }
 
-  private static InstanceState readObject(
-      JsonParser parser, boolean overwrites, @Nullable List<Timer> timers) throws IOException {
+  private static ListedInstance readObject(JsonParser parser, boolean overwrites, boolean isImport)
+      throws IOException {
+    long lineNumber = parser.currentTokenLocation().getLineNr();
+    List<Timer> timers = new ArrayList<>();
+    Integer layout = null;
     String key = null;
     byte[] state = null;
     String etag = null;
@@ -140,11 +141,9 @@ public final class InstanceStateReader {
       String name = parser.currentName();
       JsonToken value = parser.nextToken();
       if (name.equals("module_version") && value != JsonToken.VALUE_NULL) {
-        if (value != JsonToken.VALUE_NUMBER_INT || parser.getIntValue() < 1) {
-          throw new PawlException(
-              ErrorCode.INVALID_ARGUMENT, "module_version must be a positive integer");
-        }
-        moduleVersion = parser.getIntValue();
+        moduleVersion = readPositiveInteger(parser);
+      } else if (!isImport && name.equals("layout") && value != JsonToken.VALUE_NULL) {
+        layout = readPositiveInteger(parser);
       } else if (name.toLowerCase(Locale.ROOT).contains("etag")
           && value != JsonToken.VALUE_NULL
           && !overwrites) {
@@ -154,7 +153,7 @@ public final class InstanceStateReader {
         }
         etag = parser.getText();
         Etag.checkCondition(etag);
-      } else if (timers != null && name.equals("timers")) {
+      } else if (!isImport && name.equals("timers")) {
         readTimers(parser, timers);
       } else if (value != JsonToken.VALUE_STRING) {
         parser.skipChildren();
@@ -174,7 +173,15 @@ public final class InstanceStateReader {
     }
     InstanceState instance = new InstanceState(key, state, moduleVersion, etag);
     instance.checkSize();
-    return instance;
+    return new ListedInstance(lineNumber, instance, timers, layout);
+  }
+
+  private static int readPositiveInteger(JsonParser parser) throws IOException {
+    if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT || parser.getIntValue() < 1) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, parser.currentName() + " must be a positive integer");
+    }
+    return parser.getIntValue();
   }
 
   private static PawlException createError(JsonParser parser, ErrorCode code, String reason) {

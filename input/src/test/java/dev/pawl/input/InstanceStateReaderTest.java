@@ -26,7 +26,7 @@ class InstanceStateReaderTest {
             () -> InstanceStateReader.readAll(new ByteArrayInputStream(lines), false, (_, _) -> {}))
         .hasMessageContainingAll("line 2", "UTF-8");
     assertThatThrownBy(
-            () -> InstanceStateReader.readInstances(new ByteArrayInputStream(lines), (_, _) -> {}))
+            () -> InstanceStateReader.readInstances(new ByteArrayInputStream(lines), _ -> {}))
         .hasMessageContainingAll("line 2", "UTF-8");
   }
 

@@ -33,7 +33,7 @@ public abstract class ClientCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   @Option(names = "--json", description = "Prints JSON, one object per line.")
-  private boolean printsJson;
+  protected boolean printsJson;
 
   @Option(
       names = "--timeout",
