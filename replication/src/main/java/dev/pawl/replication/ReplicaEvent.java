@@ -8,6 +8,9 @@ public enum ReplicaEvent {
   ELECTION_WON,
   /** A leader steps down, because a quorum has been silent for the election timeout. */
   QUORUM_LOST,
+  /** A leader steps down, because its disk or link is unfit and no handover has succeeded. */
+  UNFIT_LEADER_STEPPED_DOWN,
+
   HANDOVER_STARTED,
   HANDOVER_ABANDONED,
   VOTERS_DEMOTED,

@@ -63,7 +63,11 @@ public final class TestCluster {
    * 1.
    */
   public static TestCluster startGroup(int nodeCount, int voterCount) {
-    TestCluster cluster = new TestCluster(1, nodeCount, SMALL_CONFIG);
+    return startGroup(nodeCount, voterCount, SMALL_CONFIG);
+  }
+
+  public static TestCluster startGroup(int nodeCount, int voterCount, ReplicationConfig config) {
+    TestCluster cluster = new TestCluster(1, nodeCount, config);
     List<TestNode> voters = cluster.nodes.subList(0, voterCount);
     cluster.bootstrap(GROUP, voters);
     cluster.waitUntil(
@@ -232,8 +236,13 @@ public final class TestCluster {
 
   /** Writes to {@link #GROUP} every {@code intervalMillis} from now on. */
   public void startLoad(long intervalMillis) {
-    submit(GROUP, HashChainMachine::write);
-    events.schedule(intervalMillis * EventQueue.NANOS_PER_MILLI, () -> startLoad(intervalMillis));
+    startLoad(GROUP, intervalMillis);
+  }
+
+  public void startLoad(int groupId, long intervalMillis) {
+    submit(groupId, HashChainMachine::write);
+    events.schedule(
+        intervalMillis * EventQueue.NANOS_PER_MILLI, () -> startLoad(groupId, intervalMillis));
   }
 
   /** Writes until {@code count} more commands are acknowledged; returns the milliseconds taken. */

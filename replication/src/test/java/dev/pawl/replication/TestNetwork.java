@@ -53,6 +53,8 @@ public final class TestNetwork {
 
   private final TestCluster cluster;
   private final Map<Link, Long> lastArrivalNanosByLink = new HashMap<>();
+  private final Map<Link, Long> bytesPerSecondByLink = new HashMap<>();
+  private final Map<Link, Integer> resetCountsByLink = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final List<Transit> heldMessages = new ArrayList<>();
   private Predicate<Transit> holdFilter;
@@ -87,6 +89,19 @@ public final class TestNetwork {
     cutLinks.add(new Link(sender.id, receiver.id));
   }
 
+  void limitLink(TestNode sender, TestNode receiver, long bytesPerSecond) {
+    bytesPerSecondByLink.put(new Link(sender.id, receiver.id), bytesPerSecond);
+  }
+
+  /** Drops the frames in flight, and tells both nodes. */
+  void resetConnection(TestNode sender, int receiverId) {
+    Link link = new Link(sender.id, receiverId);
+    resetCountsByLink.merge(link, 1, Integer::sum);
+    lastArrivalNanosByLink.remove(link);
+    closeConnection(sender.id, receiverId);
+    sender.execute(() -> sender.getHost().onPeerDisconnected(receiverId));
+  }
+
   public void isolate(TestNode node) {
     for (TestNode peer : cluster.getNodes()) {
       cutLink(node, peer);
@@ -112,6 +127,7 @@ public final class TestNetwork {
 
   public void heal() {
     cutLinks.clear();
+    bytesPerSecondByLink.clear();
     holdFilter = null;
     faultProbability = 0;
   }
@@ -136,6 +152,13 @@ public final class TestNetwork {
     byteCount += frame.length;
     Link link = new Link(senderId, receiverId);
     if (cutLinks.contains(link)) {
+      return;
+    }
+    if (bytesPerSecondByLink.containsKey(link)) {
+      long transferNanos = frame.length * 1_000_000_000L / bytesPerSecondByLink.get(link);
+      long delayNanos = getOrderedDelayNanos(link) + transferNanos;
+      lastArrivalNanosByLink.put(link, cluster.events.getNowNanos() + delayNanos);
+      deliver(senderId, receiverId, frame, delayNanos);
       return;
     }
     if (holdFilter != null) {
@@ -211,6 +234,14 @@ public final class TestNetwork {
 
   private void deliver(int senderId, int receiverId, byte[] frame, long delayNanos) {
     TestNode receiver = cluster.getNode(receiverId);
-    cluster.events.schedule(delayNanos, () -> receiver.receiveFrame(senderId, frame));
+    Link link = new Link(senderId, receiverId);
+    int resetCount = resetCountsByLink.getOrDefault(link, 0);
+    cluster.events.schedule(
+        delayNanos,
+        () -> {
+          if (resetCountsByLink.getOrDefault(link, 0) == resetCount) {
+            receiver.receiveFrame(senderId, frame);
+          }
+        });
   }
 }

@@ -4,6 +4,7 @@ import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.quorum.SettledMembership;
+import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.Storage;
@@ -50,7 +51,7 @@ public final class TestNode implements Clock, ReplicaListener {
             this,
             cluster.random,
             storage,
-            (receiverId, frame) -> cluster.network.send(id, receiverId, frame),
+            new Transport(),
             this::createMachine,
             this);
     host.enableProvenRestarts();
@@ -270,6 +271,18 @@ public final class TestNode implements Clock, ReplicaListener {
   @Override
   public void onMembershipCommitted(int groupId, Membership membership) {
     cluster.onMembershipCommitted(groupId, membership);
+  }
+
+  private final class Transport implements PeerTransport {
+    @Override
+    public void send(int receiverId, byte[] frame) {
+      cluster.network.send(id, receiverId, frame);
+    }
+
+    @Override
+    public void resetConnection(int receiverId) {
+      cluster.network.resetConnection(TestNode.this, receiverId);
+    }
   }
 
   private final class DiskScheduler implements dev.pawl.storage.simulated.Scheduler {

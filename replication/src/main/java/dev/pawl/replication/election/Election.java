@@ -51,6 +51,7 @@ public final class Election {
   private int incumbentId;
 
   private long incumbentUntilNanos;
+  private long minCampaignNanos;
   private int attemptCount;
   private boolean hasDeferred;
 
@@ -120,6 +121,11 @@ public final class Election {
   public void onSteppedDown() {
     incumbentUntilNanos = 0;
     deadlineNanos = host.getNowNanos();
+  }
+
+  /** Lets the others elect a leader first. This replica's log is the newest, so it would win. */
+  public void deferCampaign() {
+    minCampaignNanos = host.getNowNanos() + 2 * host.electionTimeoutNanos;
   }
 
   /** Gives the first voter of a new group one election timeout to become its leader. */
@@ -293,6 +299,7 @@ public final class Election {
         && electorate.version() >= group.log.getHardState().joinVersion()
         && group.mayVote(electorate, group.log.getLastPosition())
         && group.log.isTermDurable()
+        && host.getNowNanos() >= minCampaignNanos
         && host.walSyncer.getPendingNanos() < host.electionTimeoutNanos / 2;
   }
 

@@ -13,8 +13,14 @@ import dev.pawl.replication.transport.Message.RecoveryTarget;
 import dev.pawl.replication.transport.Message.VolumeStatus;
 import dev.pawl.replication.transport.Peer;
 import dev.pawl.storage.LogEntry;
+import java.util.OptionalLong;
 
-/** Appends the entries of one term's leader to the log, and reports how far they are durable. */
+/**
+ * Appends the entries of one term's leader to the log, and reports how far they are durable.
+ *
+ * <p>While too many entries wait for the disk, it drops further ones. It rejects the resulting gap
+ * only once there is room, so until then the leader's window stays full, and it sends none again.
+ */
 final class Follower {
   private final Group group;
   private final ReplicaLog log;
@@ -31,6 +37,9 @@ final class Follower {
   private boolean isResponseDue;
   private boolean isIdle;
   private boolean isKeepAliveResponseDue;
+
+  /** The leader's last probe id, if a rejection waits for room in the WAL. */
+  private OptionalLong deferredProbeId = OptionalLong.empty();
 
   Follower(Group group, int leaderId, long leaderBootId) {
     this.group = group;
@@ -104,7 +113,11 @@ final class Follower {
       group.recovery.onSnapshotRequestAnswered();
     }
     if (!log.contains(append.previous())) {
-      reject(append, findHint(append.previous()));
+      if (deferredProbeId.isPresent()) {
+        deferRejection(append);
+      } else {
+        reject(append.probeId(), findHint(append.previous()));
+      }
       return;
     }
     markVerified(append.previous().index(), append);
@@ -116,8 +129,12 @@ final class Follower {
         send(new AppendRejected(append.probeId(), LogPosition.ZERO, LogPosition.ZERO));
         return;
       }
+      if (entry.index() > log.getLastIndex() && !group.host.walSyncer.pollRoomToAppend(group)) {
+        deferRejection(append);
+        return;
+      }
       if (!tryAppend(entry)) {
-        reject(append, LogPosition.ZERO);
+        reject(append.probeId(), LogPosition.ZERO);
         return;
       }
       markVerified(entry.index(), append);
@@ -125,11 +142,25 @@ final class Follower {
     if (verifiedIndex >= append.commitIndex()) {
       group.recovery.onCaughtUp();
     }
+    confirmLeader(append);
+  }
+
+  private void deferRejection(Append append) {
+    deferredProbeId = OptionalLong.of(append.probeId());
+    confirmLeader(append);
+  }
+
+  private void confirmLeader(Append append) {
     confirmationRound = Math.max(confirmationRound, append.confirmationRound());
     isResponseDue |= append.isResponseRequested();
   }
 
   void process(Applier applier) {
+    if (deferredProbeId.isPresent() && group.host.walSyncer.pollRoomToAppend(group)) {
+      reject(deferredProbeId.getAsLong(), log.getLastPosition());
+      deferredProbeId = OptionalLong.empty();
+    }
+
     long matchIndex = getMatchIndex();
     boolean isNormal = group.recovery.isNormal();
     if (isResponseDue || matchIndex > reportedIndex || (isNormal && !hasReportedNormal)) {
@@ -180,8 +211,8 @@ final class Follower {
     return index < log.getCommitIndex() ? LogPosition.ZERO : log.getPosition(index);
   }
 
-  private void reject(Append append, LogPosition hint) {
-    send(new AppendRejected(append.probeId(), hint, log.getPosition(log.getCommitIndex())));
+  private void reject(long probeId, LogPosition hint) {
+    send(new AppendRejected(probeId, hint, log.getPosition(log.getCommitIndex())));
   }
 
   private void send(Message message) {

@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  * candidate -> leader     the {@link Ballot} is won
  * any       -> follower   a higher term is seen
  * candidate -> follower   this term's leader is heard from
- * leader    -> follower   a quorum has been silent for the election timeout
+ * leader    -> follower   a quorum has been silent for the election timeout, or by the {@link StepDownRule}
  * </pre>
  */
 public final class Group extends LocalReplica {
@@ -287,7 +287,13 @@ public final class Group extends LocalReplica {
     if (leader == null) {
       return;
     }
-    if (log.getMembership().hasQuorum(leader::isResponsive)) {
+    if (leader.getStepDownRule().pollDue()) {
+      reportEvent(
+          ReplicaEvent.UNFIT_LEADER_STEPPED_DOWN, "steps down, because " + Handover.UNFIT_REASON);
+      leader.getStepDownRule().notifyFollowers();
+      stepDown();
+      election.deferCampaign();
+    } else if (log.getMembership().hasQuorum(leader::isResponsive)) {
       leader.onHeartbeatInterval();
     } else {
       reportEvent(
@@ -338,7 +344,8 @@ public final class Group extends LocalReplica {
     } else if (follower != null) {
       follower.process(current);
     }
-    log.getCache().evict(unneededIndex, log.getCommitIndex());
+    // The WAL holds an unsynced entry in memory anyway, and only the cache counts its size.
+    log.getCache().evict(unneededIndex, Math.min(log.getCommitIndex(), log.getDurableIndex()));
     announceChanges();
   }
 

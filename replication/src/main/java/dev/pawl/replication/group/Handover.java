@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Transfers leadership: on request, before a planned stop, and when this node's state machine,
- * loop, disk or clock is unfit. Intake pauses until everything is committed and the target holds
- * it, so nothing at the commit gate fails.
+ * loop, disk, link or clock is unfit. Intake pauses until everything is committed and the target
+ * holds it, so nothing at the commit gate fails. {@link StepDownRule} covers a node that cannot do
+ * that.
  */
 public final class Handover {
+  static final String UNFIT_REASON =
+      "this disk or link is slow, this volume is full, or clients cannot use this node";
+
   /** A disk is slow if its syncs take this many times as long as another's. */
   private static final int SLOW_DISK_FACTOR = 8;
 
@@ -96,14 +100,14 @@ public final class Handover {
   }
 
   /**
-   * Returns whether no transfer is in progress, and the state machine, the loop and the disk give
+   * Returns whether no transfer is in progress, and the state machine, the loop, disk and link give
    * no reason for one.
    */
   public boolean isIdle() {
     return target == null
         && !group.isStuck()
         && !host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())
-        && !isSlower(host.walSyncer.getDelayNanos(), 0);
+        && !isSlower(host.peers.getLocalDelayNanos(), 0);
   }
 
   public void markFit() {
@@ -120,17 +124,12 @@ public final class Handover {
         voterId ->
             voterId != host.nodeId
                 && leader.isCaughtUp(voterId)
-                && (!isClockTrusted
-                    || isSlower(
-                        host.walSyncer.getDelayNanos(), host.peers.get(voterId).syncDelayNanos));
+                && (!isClockTrusted || isSlowerThan(voterId));
     if (membership.voters().stream().noneMatch(isFitter::test)) {
       markFit();
     } else if (host.getNowNanos() - lastFitNanos >= host.electionTimeoutNanos) {
       startToPreferred(
-          isFitter,
-          isClockTrusted
-              ? "this disk is slow or full, or clients cannot use this node"
-              : "this clock differs from the majority's");
+          isFitter, isClockTrusted ? UNFIT_REASON : "this clock differs from the majority's");
     }
   }
 
@@ -233,7 +232,7 @@ public final class Handover {
   }
 
   private boolean isLessFit(Peer peer) {
-    return isSlower(peer.syncDelayNanos, host.walSyncer.getDelayNanos())
+    return isSlower(peer.syncDelayNanos, host.peers.getLocalDelayNanos())
         || (group.rebuildPoll.isDamaged(peer.nodeId) && !group.store.hasLatentDamage())
         || (peer.stallStatus.isWorseThan(host.scheduler.getStallStatus()) && canServeRequests());
   }
@@ -251,6 +250,10 @@ public final class Handover {
     return voterId != host.nodeId
         && leader.hasConfirmed(voterId, previousStallRound)
         && host.scheduler.getStallStatus().isWorseThan(host.peers.get(voterId).stallStatus);
+  }
+
+  boolean isSlowerThan(int nodeId) {
+    return isSlower(host.peers.getLocalDelayNanos(), host.peers.get(nodeId).syncDelayNanos);
   }
 
   private boolean isSlower(long delayNanos, long otherDelayNanos) {

@@ -28,14 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's leadership of one term: appends entries, and counts the followers' responses. */
 public final class Leader {
-  /** Followers commit without this disk, so its backlog needs a bound of its own, per host. */
-  private static final long MAX_UNSYNCED_WINDOWS = 32;
-
   private final Group group;
   private final HostContext host;
   private final ReplicaLog log;
   private final Map<Integer, Replicator> replicatorsByNodeId = new LinkedHashMap<>();
   private final Handover handover;
+  private final StepDownRule stepDownRule;
   private final MembershipChange membershipChange;
   private final EntryFetcher fetcher;
   private final long firstIndex;
@@ -73,6 +71,7 @@ public final class Leader {
     lastProgressNanos = host.getNowNanos();
     uncommitted = new UncommittedEntries(host.config.windowBytes());
     handover = new Handover(group, this);
+    stepDownRule = new StepDownRule(group, this);
     fetcher = new EntryFetcher(group, replicatorsByNodeId.values());
     membershipChange = new MembershipChange(group, this);
     updateReplicators(firstIndex);
@@ -113,7 +112,7 @@ public final class Leader {
 
   boolean hasCapacity() {
     return uncommitted.hasRoom(host.cachedBytes - host.config.entryCacheBytes())
-        && host.walSyncer.getUnsyncedBytes() < MAX_UNSYNCED_WINDOWS * host.config.windowBytes()
+        && host.walSyncer.hasRoomToPropose()
         && !handover.isInProgress()
         && hasSpace();
   }
@@ -177,6 +176,10 @@ public final class Leader {
 
   EntryFetcher getFetcher() {
     return fetcher;
+  }
+
+  StepDownRule getStepDownRule() {
+    return stepDownRule;
   }
 
   public Handover getHandover() {
@@ -307,11 +310,16 @@ public final class Leader {
     replicatorsByNodeId.values().forEach(Replicator::sendKeepAlive);
     endRetention();
     handover.markFit();
+    stepDownRule.markFit();
   }
 
   void onHeartbeatInterval() {
     if (!isStalled()) {
       lastProgressNanos = host.getNowNanos();
+    }
+    if (log.getLastIndex() > log.getCommitIndex() || getConfirmedRound() < confirmationRound) {
+      long round = requestConfirmation();
+      replicatorsByNodeId.values().forEach(it -> it.probeRoundTrip(round));
     }
     caughtUpIndex = recentCommitIndex;
     recentCommitIndex = Math.max(firstIndex, log.getCommitIndex());

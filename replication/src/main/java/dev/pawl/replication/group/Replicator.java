@@ -59,6 +59,11 @@ public final class Replicator {
   private long lastResponseNanos;
   private boolean isPaused;
 
+  /** The confirmation round that measures the round trip, or 0, and when it was sent. */
+  private long timedRound;
+
+  private long timedRoundNanos;
+
   /** Whether the follower's last rejection matched no entry. */
   private boolean isEmpty;
 
@@ -97,6 +102,11 @@ public final class Replicator {
 
   public long getMatchIndex() {
     return matchIndex;
+  }
+
+  /** Returns where the follower's log will end once the frames in flight have arrived. */
+  long getSentIndex() {
+    return isStreaming() ? nextIndex - 1 : matchIndex;
   }
 
   long getUnappliedCount() {
@@ -177,6 +187,25 @@ public final class Replicator {
 
   void requestHeartbeat() {
     isHeartbeatDue = true;
+  }
+
+  /**
+   * Times {@code round}, which this turn sends, unless an earlier one is unanswered. Call it for
+   * all followers or for none, or one slow follower would count as this node's slow link.
+   */
+  void probeRoundTrip(long round) {
+    if (timedRound == 0) {
+      timedRound = round;
+      timedRoundNanos = host.getNowNanos();
+    }
+    host.linkMonitor.onProbePending(nodeId);
+  }
+
+  private void endRoundTripProbe() {
+    if (timedRound != 0) {
+      host.linkMonitor.onProbeAnswered(nodeId, timedRoundNanos);
+      timedRound = 0;
+    }
   }
 
   void onHeartbeatInterval() {
@@ -277,6 +306,7 @@ public final class Replicator {
     bootId = newBootId;
     matchIndex = 0;
     unappliedCount = 0;
+    timedRound = 0;
     confirmedRound = 0;
     isNormal = false;
     isWarm = false;
@@ -291,6 +321,9 @@ public final class Replicator {
     matchIndex = Math.max(matchIndex, Math.min(accepted.durableIndex(), accepted.verifiedIndex()));
     unappliedCount = accepted.unappliedCount();
     confirmedRound = Math.max(confirmedRound, accepted.confirmationRound());
+    if (confirmedRound >= timedRound) {
+      endRoundTripProbe();
+    }
     isNormal |= accepted.isNormal();
     isWarm = accepted.isWarm();
     window.removeThrough(matchIndex);
@@ -301,6 +334,7 @@ public final class Replicator {
   }
 
   private void onRejected(AppendRejected rejected) {
+    endRoundTripProbe(); // A rejection names no round.
     if (rejected.probeId() != probeId || snapshotSender != null || isPaused) {
       return;
     }

@@ -394,7 +394,7 @@ public final class ReplicaHost {
     context.memoryLimitPermille = limitPermille;
   }
 
-  /** Returns the size of the entries in memory, with those that are not committed yet. */
+  /** Returns the size of the entries in memory, with those not yet committed or synced. */
   public long getCachedBytes() {
     return context.cachedBytes;
   }
@@ -455,6 +455,7 @@ public final class ReplicaHost {
       groupsById.values().forEach(group -> group.onStall(stallNanos));
     }
     if (scheduler.pollHeartbeat()) {
+      context.linkMonitor.onHeartbeatInterval();
       List.copyOf(groupsById.values()).forEach(Group::onHeartbeatInterval);
       damagedReplicas.deleteReplacedData();
       checkClock();

@@ -40,6 +40,7 @@ public final class HostContext {
   public final ReplicaListener listener;
   public final Scheduler scheduler;
   public final WalSyncer walSyncer;
+  public final LinkMonitor linkMonitor;
   public final HandoverPacer handoverPacer;
   public final Peers peers;
   public final CatchUpThrottle catchUpThrottle;
@@ -111,7 +112,8 @@ public final class HostContext {
     chunkBytes = Math.clamp(config.windowBytes() / 4, 1, PeerTransport.MAX_FRAME_BYTES / 4);
     throttledChunkBytes = Math.min(chunkBytes, CatchUpThrottle.MAX_CHUNK_BYTES);
     scheduler = new Scheduler(clock, heartbeatIntervalNanos);
-    walSyncer = new WalSyncer(storage, scheduler, electionTimeoutNanos / 2);
+    walSyncer = new WalSyncer(storage, scheduler, config, electionTimeoutNanos / 2);
+    linkMonitor = new LinkMonitor(scheduler, electionTimeoutNanos);
     handoverPacer = new HandoverPacer(scheduler);
     peers =
         new Peers(
@@ -120,6 +122,7 @@ public final class HostContext {
             transport,
             scheduler,
             walSyncer,
+            linkMonitor,
             handoverPacer,
             config.maxClockSkewMillis());
     catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());

@@ -27,6 +27,7 @@ public final class Peers {
   private final PeerTransport transport;
   private final Scheduler scheduler;
   private final WalSyncer walSyncer;
+  private final LinkMonitor linkMonitor;
   private final HandoverPacer handoverPacer;
   private final long maxClockSkewMillis;
   private final Map<Integer, Peer> peersById = new HashMap<>();
@@ -40,6 +41,7 @@ public final class Peers {
       PeerTransport transport,
       Scheduler scheduler,
       WalSyncer walSyncer,
+      LinkMonitor linkMonitor,
       HandoverPacer handoverPacer,
       long maxClockSkewMillis) {
     this.localNodeId = localNodeId;
@@ -47,6 +49,7 @@ public final class Peers {
     this.transport = transport;
     this.scheduler = scheduler;
     this.walSyncer = walSyncer;
+    this.linkMonitor = linkMonitor;
     this.handoverPacer = handoverPacer;
     this.maxClockSkewMillis = maxClockSkewMillis;
   }
@@ -102,6 +105,20 @@ public final class Peers {
   public void sendFrames() {
     peersWithMessages.forEach(this::sendFrame);
     peersWithMessages.clear();
+  }
+
+  /** See {@link PeerTransport#resetConnection}. The groups of one heartbeat share a reset. */
+  public void resetConnection(int nodeId) {
+    Peer peer = get(nodeId);
+    if (peer.resetNanos != scheduler.getNowNanos()) {
+      peer.resetNanos = scheduler.getNowNanos();
+      transport.resetConnection(nodeId);
+    }
+  }
+
+  /** Returns the delay of this node's disk or link, whichever is higher. Every frame carries it. */
+  public long getLocalDelayNanos() {
+    return Math.max(walSyncer.getDelayNanos(), linkMonitor.getDelayNanos());
   }
 
   public void onFrame(int senderId, FrameReader.Frame frame, long ageNanos) {
@@ -257,7 +274,7 @@ public final class Peers {
   }
 
   private void sendFrame(Peer peer) {
-    long delayMillis = TimeUnit.NANOSECONDS.toMillis(walSyncer.getDelayNanos());
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(getLocalDelayNanos());
     int clampedDelayMillis = Math.clamp(delayMillis, 0, Integer.MAX_VALUE);
     transport.send(
         peer.nodeId,

@@ -1,5 +1,6 @@
 package dev.pawl.replication.loop;
 
+import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.storage.Storage;
 import java.util.ArrayDeque;
@@ -10,9 +11,15 @@ import java.util.Set;
 
 /** Syncs the log writes of all of a host's groups once per turn, and measures how long it takes. */
 public final class WalSyncer {
+  /** What two leaders may have in flight to this host, beside its own proposals. */
+  private static final int FOLLOWER_WINDOW_COUNT = 8;
+
   private final Storage storage;
   private final Scheduler scheduler;
   private final long sampleLifetimeNanos;
+  private final long maxProposedBytes;
+  private final long maxUnsyncedBytes;
+  private final Set<HostedGroup> waitingGroups = new LinkedHashSet<>();
   private final Set<HostedGroup> writtenGroups = new LinkedHashSet<>();
   private final ArrayDeque<Long> pendingStartNanos = new ArrayDeque<>();
   private long writtenBytes;
@@ -24,10 +31,15 @@ public final class WalSyncer {
   public boolean isLeadershipDeclined;
 
   /** A completed sync stops counting toward the delay after {@code sampleLifetimeNanos}. */
-  public WalSyncer(Storage storage, Scheduler scheduler, long sampleLifetimeNanos) {
+  public WalSyncer(
+      Storage storage, Scheduler scheduler, ReplicationConfig config, long sampleLifetimeNanos) {
     this.storage = storage;
     this.scheduler = scheduler;
     this.sampleLifetimeNanos = sampleLifetimeNanos;
+    long windowBytes = config.windowBytes();
+    maxProposedBytes =
+        config.entryCacheBytes() + ReplicationConfig.MAX_EXCESS_WINDOWS * windowBytes;
+    maxUnsyncedBytes = maxProposedBytes + FOLLOWER_WINDOW_COUNT * windowBytes;
   }
 
   public void add(HostedGroup group) {
@@ -38,9 +50,22 @@ public final class WalSyncer {
     writtenBytes += sizeBytes;
   }
 
-  /** Returns the size of the entries that wait in memory for the disk. */
-  public long getUnsyncedBytes() {
-    return writtenBytes - durableBytes;
+  /** Followers commit without this disk, so the entries that wait for it need a bound. */
+  public boolean hasRoomToPropose() {
+    return writtenBytes - durableBytes < maxProposedBytes;
+  }
+
+  /** Returns whether {@code follower} may append an entry. If not, it is activated once it may. */
+  public boolean pollRoomToAppend(HostedGroup follower) {
+    if (hasRoomToAppend()) {
+      return true;
+    }
+    waitingGroups.add(follower);
+    return false;
+  }
+
+  private boolean hasRoomToAppend() {
+    return writtenBytes - durableBytes < maxUnsyncedBytes;
   }
 
   public void sync() {
@@ -64,6 +89,10 @@ public final class WalSyncer {
           lastCompletionNanos = scheduler.getNowNanos();
           lastLatencyNanos = lastCompletionNanos - pendingStartNanos.remove();
           callbacks.forEach(Runnable::run);
+          if (hasRoomToAppend()) {
+            waitingGroups.forEach(HostedGroup::activate);
+            waitingGroups.clear();
+          }
         };
     // No peer could replace a sole voter's damaged commit, so its loss must at least be reported.
     if (hasSoleVoter) {

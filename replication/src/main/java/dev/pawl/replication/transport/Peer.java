@@ -3,7 +3,6 @@ package dev.pawl.replication.transport;
 import dev.pawl.replication.loop.HandoverPacer;
 import dev.pawl.replication.loop.Peers;
 import dev.pawl.replication.loop.Scheduler;
-import dev.pawl.replication.loop.WalSyncer;
 import dev.pawl.replication.snapshot.HistoryCopy;
 
 /** What a host knows about another node, across all groups. */
@@ -14,7 +13,7 @@ public final class Peer {
   /** The bytes of entries that were sent to this node and are not yet durable there. */
   public long inFlightBytes;
 
-  /** The node's {@link WalSyncer#getDelayNanos} as of its last frame. */
+  /** The node's {@link Peers#getLocalDelayNanos} as of its last frame. */
   public long syncDelayNanos;
 
   /** The value of the node's last {@link Message.FreeSpaceReport}. */
@@ -45,6 +44,9 @@ public final class Peer {
 
   /** The {@link Scheduler} time until which earlier handovers to the node delay planned ones. */
   public long nextHandoverNanos;
+
+  /** The {@link Scheduler} time of the last {@link Peers#resetConnection}. */
+  public long resetNanos;
 
   /** Whether a frame has arrived since the last disconnect. */
   public boolean isConnected;

@@ -89,7 +89,7 @@ class ReplicaHostTest {
     cluster.runFor(900);
 
     assertThat(leader.isLeading(GROUP)).isTrue();
-    assertThat(leader.getStatus(GROUP).commitIndex()).isBetween(100L, 500L);
+    assertThat(leader.getStatus(GROUP).commitIndex()).isBetween(50L, 100L);
   }
 
   @Test

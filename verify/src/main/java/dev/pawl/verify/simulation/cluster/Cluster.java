@@ -180,7 +180,7 @@ public final class Cluster {
     NodeProcess process = observer.findProcess();
     if (process != null && !peer.equals(observer)) {
       network.send(
-          peer.getId(), observer.getId(), 0, () -> process.onPeerDisconnected(peer.getId()));
+          peer.getId(), observer.getId(), 0, 0, () -> process.onPeerDisconnected(peer.getId()));
     }
   }
 }

@@ -14,11 +14,18 @@ public final class Network {
 
   /** All links from one node to another. */
   public static final class Route {
+    public static final long UNLIMITED = Long.MAX_VALUE;
+
     private final long[] lastArrivalNanosByLoop;
     private final List<Runnable> heldSends = new ArrayList<>();
     private int blockCount;
+    private int resetCount;
+    private long busyUntilNanos;
     public long extraDelayNanos;
     public double lossProbability;
+
+    /** The frames of all loops wait in one queue for this bandwidth. */
+    public long bytesPerSecond = UNLIMITED;
 
     private Route(int loopCount) {
       this.lastArrivalNanosByLoop = new long[loopCount];
@@ -64,21 +71,40 @@ public final class Network {
     return environment.getRandom().nextLong(delayNanos / 4, maxDelayNanos);
   }
 
-  void send(int fromNodeId, int toNodeId, int loopIndex, Runnable onArrival) {
+  void send(int fromNodeId, int toNodeId, int loopIndex, int sizeBytes, Runnable onArrival) {
     Route route = getRoute(fromNodeId, toNodeId);
     if (route.blockCount > 0) {
       if (route.heldSends.size() < MAX_HELD_FRAME_COUNT) {
-        route.heldSends.add(() -> send(fromNodeId, toNodeId, loopIndex, onArrival));
+        route.heldSends.add(() -> send(fromNodeId, toNodeId, loopIndex, sizeBytes, onArrival));
       }
     } else if (!environment.drawBoolean(route.lossProbability)) {
       long nowNanos = environment.getNowNanos();
+      route.busyUntilNanos =
+          Math.max(nowNanos, route.busyUntilNanos)
+              + Environment.toNanos(1_000) * sizeBytes / route.bytesPerSecond;
       long arrivalNanos =
           Math.max(
-              nowNanos + drawDelayNanos() + route.extraDelayNanos,
+              route.busyUntilNanos + drawDelayNanos() + route.extraDelayNanos,
               route.lastArrivalNanosByLoop[loopIndex]);
       route.lastArrivalNanosByLoop[loopIndex] = arrivalNanos;
-      environment.schedule(arrivalNanos - nowNanos, onArrival);
+      int resetCount = route.resetCount;
+      environment.schedule(
+          arrivalNanos - nowNanos,
+          () -> {
+            if (route.resetCount == resetCount) {
+              onArrival.run();
+            }
+          });
     }
+  }
+
+  /** Drops the frames that are on their way. */
+  void resetRoute(int fromNodeId, int toNodeId) {
+    Route route = getRoute(fromNodeId, toNodeId);
+    route.resetCount++;
+    route.busyUntilNanos = 0;
+    route.heldSends.clear();
+    Arrays.fill(route.lastArrivalNanosByLoop, 0);
   }
 
   /** Blocks nest. */

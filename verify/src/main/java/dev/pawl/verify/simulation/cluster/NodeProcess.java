@@ -4,6 +4,7 @@ import dev.pawl.engine.runtime.QueryEvaluator;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.transport.PeerTransport;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.server.core.LoopResources;
@@ -63,7 +64,7 @@ public final class NodeProcess implements NodeEnvironment, Clock {
           new LoopResources(
               loop,
               cluster.getDurability().monitor(machine.getId(), storage),
-              (peerId, frame) -> sendFrame(cluster, loopIndex, peerId, frame),
+              createTransport(cluster, loopIndex),
               new SplittableRandom(random.nextLong())));
     }
     NodeSettings settings =
@@ -163,6 +164,23 @@ public final class NodeProcess implements NodeEnvironment, Clock {
     return Math.clamp(loop.getNextDeadlineNanos(), nowNanos, nowNanos + MAX_IDLE_NANOS) - nowNanos;
   }
 
+  private PeerTransport createTransport(Cluster cluster, int loopIndex) {
+    return new PeerTransport() {
+      @Override
+      public void send(int peerId, byte[] frame) {
+        sendFrame(cluster, loopIndex, peerId, frame);
+      }
+
+      @Override
+      public void resetConnection(int peerId) {
+        environment.addTrace(machine + " resets its connection to node " + peerId);
+        cluster.getNetwork().resetRoute(machine.getId(), peerId);
+        cluster.reportDisconnect(machine, cluster.getMachine(peerId));
+        onPeerDisconnected(peerId);
+      }
+    };
+  }
+
   private void sendFrame(Cluster cluster, int loopIndex, int peerId, byte[] frame) {
     NodeProcess peer =
         addressedPeerIds.get(peerId) ? cluster.getMachine(peerId).findProcess() : null;
@@ -175,6 +193,7 @@ public final class NodeProcess implements NodeEnvironment, Clock {
               nodeId,
               peerId,
               loopIndex,
+              frame.length,
               () -> peer.node.onPeerFrame(loopIndex, nodeId, clusterId, frame));
     }
   }

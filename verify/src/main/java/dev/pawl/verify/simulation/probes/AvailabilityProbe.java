@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * Lets one node of a settled cluster die, while one or two others suffer a passing fault. Once
- * those have ended, each group must commit, unless {@link AvailabilityRules} excuses it.
+ * those have ended, each group must commit, unless {@link AvailabilityRules} excuses it. A {@link
+ * DegradationProbe} follows.
  */
 public final class AvailabilityProbe {
   private static final long RESUMPTION_MILLIS = 5_000;
@@ -86,6 +87,9 @@ public final class AvailabilityProbe {
     }
     stoppedIds.forEach(rules::requireException);
     dead.start();
+    waitUntilSettled();
+
+    new DegradationProbe(environment, cluster, operator, waitUntil::accept).checkProgress();
     waitUntilSettled();
   }
 

@@ -66,6 +66,10 @@ final class ProbeStream {
 
   /** A source's sequences start at 0, and have no gaps. */
   Message createMessage(int partition, long sourceId, long sequence, GuestInput.Action action) {
+    return createMessage(partition, sourceId, sequence, new GuestInput(1, action, 64, 0, 1));
+  }
+
+  Message createMessage(int partition, long sourceId, long sequence, GuestInput input) {
     String key =
         Stream.iterate(0, index -> index + 1)
             .map(index -> "probe-" + index)
@@ -73,14 +77,7 @@ final class ProbeStream {
             .findFirst()
             .orElseThrow();
     long previousSequence = sequence == 0 ? Sources.NO_SEQUENCE : sequence - 1;
-    return new Message(
-        id,
-        sourceId,
-        partition,
-        previousSequence,
-        sequence,
-        key,
-        new GuestInput(1, action, 64, 0, 1));
+    return new Message(id, sourceId, partition, previousSequence, sequence, key, input);
   }
 
   /** Makes one attempt. */
