@@ -167,7 +167,14 @@ public enum RecordType {
   NOTE_SOURCE_GAP,
   /**
    * Like a {@link #PUT}, but changes nothing: the instance that the next record replaces, so that
-   * it can be undone. It needs cluster version 4.
+   * it can be undone. It needs cluster version 4. With the flag of a rebuild, its state is instead
+   * a {@link RebuildNote}, and another such record follows.
    */
-  NOTE_REPLACED
+  NOTE_REPLACED,
+  /**
+   * {@code tenant, stream, id, value}: changes nothing. The entry's callbacks of the stream ran in
+   * a {@link Hold} of {@code id} milliseconds from the time {@code value}. It needs cluster version
+   * 6.
+   */
+  NOTE_HOLD
 }

@@ -39,6 +39,7 @@ public final class TimersFeature implements Feature {
         .applier()
         .setHandler(
             (record, _) -> notes.apply(record), RecordType.NOTE_REVISION, RecordType.NOTE_OUTAGE);
+    scope.applier().setHandler((_, _) -> {}, RecordType.NOTE_HOLD);
     scope.hooks().turnStart.add(this::onTurn);
     scope.hooks().entryApplied.add(this::onEntryApplied);
   }
