@@ -93,6 +93,36 @@ class RolloutCommandsTest extends ClientCommandsTestBase {
     assertThat(listKeysOnVersion(3)).hasSize(37);
   }
 
+  @Test
+  void abortedVersionTakesNoInstanceThatAnEarlierRolloutLeftBehind() throws IOException {
+    sendCsv(0, 37).assertSuccess();
+    deploySecondLayout("first", 70);
+    List<String> convertedKeys = listKeysOnVersion(2);
+    run("module", "abort", module).assertSuccess();
+    deploySecondLayout("second", 10);
+    List<String> shareKeys = listKeysOnVersion(4);
+
+    run("module", "abort", module).assertSuccess();
+
+    assertThat(shareKeys).isNotEmpty().hasSizeLessThan(convertedKeys.size());
+    assertThat(listKeysOnVersion(4)).isEqualTo(shareKeys);
+    run("module", "rollback", module, "4").assertSuccess();
+    assertThat(listKeysOnVersion(6)).hasSize(37);
+  }
+
+  private void deploySecondLayout(String data, int percent) throws IOException {
+    String wat =
+        """
+        (module (memory (export "memory") 1) (data (i32.const 0) "%s")
+          (func (export "state_version") (result i32) (i32.const 2))
+          (func (export "on_upgrade") (param i32))
+          (func (export "on_message")))
+        """
+            .formatted(data);
+    String file = writeFile("rule.wat", wat).toString();
+    run("module", "deploy", module, file, "--percent", String.valueOf(percent)).assertSuccess();
+  }
+
   private JsonNode getStats() throws IOException {
     return run("module", "stats", module, "--json").parseRecord();
   }

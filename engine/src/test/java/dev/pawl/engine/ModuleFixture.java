@@ -114,7 +114,8 @@ final class ModuleFixture {
               0,
               Version.INFERRED,
               /* declaresLayout= */ false,
-              0);
+              0,
+              /* isAborted= */ false);
     }
     if (version != null) {
       addVersion(version);

@@ -37,6 +37,8 @@ public record ModuleDefinition(
    * @param declaresLayout whether the binary exports {@code state_version}
    * @param loadedBytes the memory of its compiled form on the node that validated it, or 0 if an
    *     earlier release did
+   * @param isAborted whether its rollout was aborted or stopped, with {@link
+   *     ClusterFeature#ABORTED_VERSIONS}. It then takes no instance from another version.
    */
   public record Version(
       int number,
@@ -53,7 +55,8 @@ public record ModuleDefinition(
       int expiredCount,
       int oldestLayout,
       boolean declaresLayout,
-      long loadedBytes) {
+      long loadedBytes,
+      boolean isAborted) {
     /**
      * The {@code oldestLayout} of a binary that was deployed before {@link
      * ClusterFeature#DECLARED_LAYOUTS}. Its layout is the number of the version that introduced
@@ -90,7 +93,8 @@ public record ModuleDefinition(
           0,
           INFERRED,
           /* declaresLayout= */ false,
-          0);
+          0,
+          /* isAborted= */ false);
     }
 
     public CodeId getCodeId() {
@@ -133,7 +137,28 @@ public record ModuleDefinition(
           count,
           oldestLayout,
           declaresLayout,
-          0);
+          0,
+          isAborted);
+    }
+
+    public Version toAborted() {
+      return new Version(
+          number,
+          sha256,
+          sizeBytes,
+          deployedAtMillis,
+          layout,
+          executionLevel,
+          imageBytes,
+          restoredNumber,
+          isForced,
+          configSha256,
+          configBytes,
+          expiredCount,
+          oldestLayout,
+          declaresLayout,
+          loadedBytes,
+          /* isAborted= */ true);
     }
 
     /** Returns an unforced version with the same code and layouts. */
@@ -153,7 +178,8 @@ public record ModuleDefinition(
           expiredCount,
           oldestLayout,
           declaresLayout,
-          loadedBytes);
+          loadedBytes,
+          /* isAborted= */ false);
     }
 
     public boolean isRollback() {
@@ -242,6 +268,26 @@ public record ModuleDefinition(
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Finds the version to which the instances of version {@code number} pass unchanged, which may be
+   * their own: the last of their layout that is not aborted. It is empty if theirs is lost.
+   */
+  public Optional<Version> findSuccessor(int number) {
+    Version own = findVersion(number).orElse(null);
+    if (own == null) {
+      return Optional.empty();
+    }
+    Version successor = own;
+    for (Version later : versions) {
+      if (later.number() > own.number()
+          && later.layout() == own.layout()
+          && (!later.isAborted() || successor.isExpired())) {
+        successor = later;
+      }
+    }
+    return Optional.of(successor);
   }
 
   /** Returns a retained version, or throws {@link ErrorCode#NOT_FOUND}. */

@@ -45,12 +45,10 @@ public final class VersionRetention {
    */
   public static List<Version> dropUnused(
       ModuleDefinition module, int firstKept, Collection<Integer> usedNumbers) {
-    Set<Integer> usedLayouts =
+    Set<Version> runnable =
         usedNumbers.stream()
-            .flatMap(number -> module.findVersion(number).stream())
-            .map(Version::layout)
-            .collect(Collectors.toSet());
-    Set<Version> runnable = findLastOfEachLayout(module, usedLayouts::contains);
+            .flatMap(number -> module.findSuccessor(number).stream())
+            .collect(Collectors.toCollection(HashSet::new));
     if (module.versions().stream()
         .filter(version -> version.getLastNumber() >= firstKept || runnable.contains(version))
         .anyMatch(Version::isLayoutInferred)) {

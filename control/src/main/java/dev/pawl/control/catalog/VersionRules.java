@@ -73,7 +73,8 @@ public final class VersionRules {
           /* expiredCount= */ 0,
           oldestLayout,
           stateVersions != null,
-          loadedBytes);
+          loadedBytes,
+          /* isAborted= */ false);
     }
   }
 
@@ -165,17 +166,21 @@ public final class VersionRules {
 
   /**
    * Drops the configurations that only old versions have, so that changing one daily takes bounded
-   * space. Instances run only on the last version of a binary, which is always kept.
+   * space. Instances run only on the last version of a binary that is not aborted, and on later
+   * ones, which are always kept.
    */
   public static List<Version> expireConfigs(List<Version> versions) {
-    Set<Map.Entry<CodeId, Integer>> seenBinaries = new HashSet<>();
+    Set<Map.Entry<CodeId, Integer>> succeededBinaries = new HashSet<>();
     Set<CodeId> retained = new HashSet<>();
     for (int age = 0; age < versions.size(); age++) {
       Version version = versions.get(versions.size() - 1 - age);
       CodeId code = version.getCodeId();
-      if (seenBinaries.add(Map.entry(code.withoutConfig(), version.layout()))
+      if (!succeededBinaries.contains(Map.entry(code.withoutConfig(), version.layout()))
           || age < RECENT_VERSION_COUNT) {
         retained.add(code);
+      }
+      if (!version.isAborted()) {
+        succeededBinaries.add(Map.entry(code.withoutConfig(), version.layout()));
       }
     }
     return expireVersions(versions, version -> !retained.contains(version.getCodeId()));

@@ -194,9 +194,22 @@ final class ModuleCommands {
     int targetNumber = RolloutRules.getAbortTarget(module, request.version());
     Rollout running = module.findRunningRollout();
     if (running != null) {
-      module = module.withRollout(running.toRolledBack(stopReason));
+      module = endRollout(module, running.toRolledBack(stopReason));
     }
     return restoreVersion(stream, module, targetNumber, nowMillis);
+  }
+
+  private ModuleDefinition endRollout(ModuleDefinition module, Rollout rolledBack) {
+    if (!catalog.isEnabled(ClusterFeature.ABORTED_VERSIONS)) {
+      return module.withRollout(rolledBack);
+    }
+    // After a restore, more than one version may follow the rollout's previous one.
+    return module
+        .withRollout(rolledBack)
+        .withVersions(
+            module.versions().stream()
+                .map(it -> it.number() > rolledBack.previousVersion() ? it.toAborted() : it)
+                .toList());
   }
 
   private Deployment setRollout(ModuleChange target, Rollout rollout) {
@@ -322,7 +335,7 @@ final class ModuleCommands {
     Rollout running = module.findRunningRollout();
     if (running != null
         && (request.version() == 0 || request.version() == running.previousVersion())) {
-      module = module.withRollout(running.toRolledBack(null));
+      module = endRollout(module, running.toRolledBack(null));
     }
     int currentNumber = module.getCurrentVersion().number();
     if (request.currentVersion() != 0

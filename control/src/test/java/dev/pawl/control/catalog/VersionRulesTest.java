@@ -23,6 +23,24 @@ class VersionRulesTest {
   private final List<Version> versions = new ArrayList<>();
 
   @Test
+  void abortedVersionsKeepTheCodeOfEarlierOnesOfTheirLayout() {
+    for (int number = 1; number <= 20; number++) {
+      boolean isAborted = number == 2 || number == 4;
+      int layout = isAborted ? 2 : 1;
+      var id = new CodeId("layout-" + layout, 0, "config-" + number);
+      Code code = new Code(id, 0, 1, 0, isAborted, new StateVersions(layout, 1));
+      Version version = VersionRules.createDeploy(versions, number, code, 0);
+      versions.add(isAborted ? version.toAborted() : version);
+    }
+    var module = new ModuleDefinition(1, "m", VersionRules.expireConfigs(versions));
+
+    assertThat(VersionRetention.dropUnused(module, 20, List.of(2, 3, 4)))
+        .filteredOn(version -> !version.isExpired())
+        .map(Version::number)
+        .containsExactly(2, 4, 20);
+  }
+
+  @Test
   void onlyANewBinaryWithUpgradeStartsAnInferredLayout() {
     deploy("a", "b", "up1", "c", "up2", "up1", "d", "a");
 

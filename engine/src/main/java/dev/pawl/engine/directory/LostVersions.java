@@ -78,8 +78,10 @@ public final class LostVersions {
     }
     return module.versions().stream()
         .filter(candidate -> !candidate.isExpired() && hasLayout(module, candidate, lost))
+        .max(
+            Comparator.comparingInt(
+                it -> it.number() <= targetVersion && !it.isAborted() ? it.number() : 0))
         .map(Version::number)
-        .max(Comparator.comparingInt(number -> number <= targetVersion ? number : 0))
         .orElse(version);
   }
 

@@ -9,9 +9,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps that take an instance from its version to a module's current one. It passes to the last
- * version of its layout. If that is not the current one, and the current one accepts the layout,
- * its {@code on_upgrade} then converts the state in one step.
+ * The steps that take an instance from its version to a module's current one. It passes to its
+ * {@linkplain ModuleDefinition#findSuccessor successor}. If that is not the current one, and the
+ * current one accepts the layout, its {@code on_upgrade} then converts the state in one step.
  */
 public final class UpgradePlan {
   /** What an instance does next. */
@@ -82,7 +82,7 @@ public final class UpgradePlan {
     Optional<Version> adopter =
         Optional.ofNullable(inferredUpgrades)
             .flatMap(upgrades -> upgrades.findForcedRollback(origin.version()))
-            .or(() -> findLastOfLayout(origin.version()));
+            .or(() -> module.findSuccessor(origin.version()));
     if (adopter.isPresent() && adopter.get().getLastNumber() != origin.version()) {
       return new Adopt(adopter.get().getLastNumber());
     } else if (inferredUpgrades != null) {
@@ -98,11 +98,5 @@ public final class UpgradePlan {
   /** Returns {@link VersionUsage#UNKNOWN_LAYOUT} for a version that the catalog has lost. */
   public int getLayout(int version) {
     return module.findVersion(version).map(Version::layout).orElse(VersionUsage.UNKNOWN_LAYOUT);
-  }
-
-  /** Finds the last version that has the layout of {@code version}, unless that one is lost. */
-  public Optional<Version> findLastOfLayout(int version) {
-    int layout = getLayout(version);
-    return module.versions().reversed().stream().filter(it -> it.layout() == layout).findFirst();
   }
 }

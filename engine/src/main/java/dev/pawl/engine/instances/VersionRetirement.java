@@ -82,8 +82,8 @@ final class VersionRetirement {
       return resolvedVersion;
     }
     return module
-        .getUpgradePlan()
-        .findLastOfLayout(version)
+        .getDefinition()
+        .findSuccessor(version)
         .map(Version::getLastNumber)
         .orElse(version);
   }

@@ -113,7 +113,10 @@ public enum ClusterFeature {
   AUDIT_LOG(5),
 
   /** The catalog has the time of the last backup. */
-  BACKUP_AGE(5);
+  BACKUP_AGE(5),
+
+  /** A module version may be marked as aborted. */
+  ABORTED_VERSIONS(6);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;
