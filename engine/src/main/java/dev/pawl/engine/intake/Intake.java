@@ -508,7 +508,10 @@ final class Intake {
         return;
       }
       makeCurrent();
-      Failure rejection = resumption.resume(stream, message);
+      Failure rejection = batch.checkToken(directory.getRevision());
+      if (rejection == null) {
+        rejection = resumption.resume(stream, message);
+      }
       if (rejection == null) {
         hasOutcome = true;
         logMessage(stream, batch, ordinal, execution);
@@ -523,6 +526,11 @@ final class Intake {
         return Progress.DONE;
       } else if (incompleteRevision == directory.getRevision() && isRecent(batch)) {
         return Progress.BLOCKED;
+      }
+      Failure tokenRefusal = batch.checkToken(directory.getRevision());
+      if (tokenRefusal != null) {
+        fail(tokenRefusal);
+        return Progress.DONE;
       }
       makeCurrent();
       ActiveStream stream = directory.find(message.getStreamId());

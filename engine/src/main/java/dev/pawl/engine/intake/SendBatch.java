@@ -31,6 +31,8 @@ class SendBatch {
   private int runLength;
   private Outcome runOutcome = Outcome.APPLIED;
   private @Nullable Failure runRejection;
+  private long tokenCheckRevision = -1;
+  private @Nullable Failure tokenRefusal;
 
   SendBatch(
       ClientSession session,
@@ -60,6 +62,18 @@ class SendBatch {
 
   Principal getPrincipal() {
     return principal;
+  }
+
+  /**
+   * Returns why a message that has waited must not apply, or null. A gateway's frame may have many
+   * tokens, so they are checked once for each catalog {@code revision}, which a revocation raises.
+   */
+  @Nullable Failure checkToken(long revision) {
+    if (tokenRefusal == null && revision != tokenCheckRevision) {
+      tokenCheckRevision = revision;
+      tokenRefusal = session.checkToken();
+    }
+    return tokenRefusal;
   }
 
   /** Returns whether some outcomes are yet to be taken by {@link #takeReply}. */

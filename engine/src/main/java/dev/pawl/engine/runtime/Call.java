@@ -1,5 +1,6 @@
 package dev.pawl.engine.runtime;
 
+import dev.pawl.protocol.PawlException;
 import dev.pawl.engine.schedule.GuardContext;
 import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.engine.schedule.Task;
@@ -29,6 +30,7 @@ public final class Call {
   private final Set<Call> openCalls;
   private final RequestGuard guard;
   private Finisher finisher = _ -> false;
+  private boolean hasAppended;
 
   /** The call is unanswered for as long as it is in {@code openCalls}. */
   public Call(
@@ -89,16 +91,33 @@ public final class Call {
     }
   }
 
-  /** Runs a step of the call, unless it is answered. An exception fails it. */
+  /** Runs a step of the call, unless it is answered or its token revoked. An exception fails it. */
   public void runOrFail(Runnable step) {
-    if (isUnanswered()) {
-      guard.tryRunStep(step);
-    }
+    var _ =
+        runTaskStep(
+            () -> {
+              step.run();
+              return Task.Progress.DONE;
+            });
   }
 
   /** Like {@link #runOrFail}, for a step of a task, which is done once the call is answered. */
   Task.Progress runTaskStep(Supplier<Task.Progress> step) {
-    return isUnanswered() ? guard.tryRunStep(step, Task.Progress.DONE) : Task.Progress.DONE;
+    return isUnanswered()
+        ? guard.tryRunStep(() -> runAuthorized(step), Task.Progress.DONE)
+        : Task.Progress.DONE;
+  }
+
+  private Task.Progress runAuthorized(Supplier<Task.Progress> step) {
+    Failure refusal = session.checkToken();
+    if (refusal != null) {
+      PawlException error = refusal.toException();
+      throw hasAppended ? error.toUnknownOutcome("the request may have applied in part") : error;
+    }
+    long appendCount = log.getAppendCount();
+    Task.Progress progress = step.get();
+    hasAppended |= log.getAppendCount() != appendCount;
+    return progress;
   }
 
   /** The call stays unanswered if {@code result} cannot be encoded. */
