@@ -1,18 +1,18 @@
 package dev.pawl.engine;
 
-import dev.pawl.protocol.wire.WireWriter;
-import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.frames.MessageCursor;
-import dev.pawl.protocol.frames.Frames;
-import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.frames.ClientSession;
-import dev.pawl.protocol.PartitionRequest.ChangeInstance;
-import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.frames.ClientSession;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.frames.MessageCursor;
+import dev.pawl.protocol.wire.WireWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,10 +1,10 @@
 package dev.pawl.engine.runtime;
 
-import dev.pawl.protocol.PawlException;
 import dev.pawl.engine.schedule.GuardContext;
 import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;

@@ -214,6 +214,26 @@ final class Exchange implements AutoCloseable {
     return request.headers().contains(name);
   }
 
+  /** Throws if a header declares that the body is encoded, or is only a part of its content. */
+  void requirePlainBody() {
+    requireOnlyValue("Content-Encoding", "identity");
+    requireOnlyValue("Transfer-Encoding", "chunked");
+    if (hasHeader("Content-Range")) {
+      throw Problems.createInvalidArgument(
+          "the header Content-Range is not supported; send the whole body in one request");
+    }
+  }
+
+  private void requireOnlyValue(String name, String supportedValue) {
+    for (String value : request.headers().getAll(name)) {
+      if (!value.isEmpty() && !value.equalsIgnoreCase(supportedValue)) {
+        throw Problems.createInvalidArgument(
+            "the header %s is '%s', but only '%s' is supported; send the body uncompressed"
+                .formatted(name, value, supportedValue));
+      }
+    }
+  }
+
   /** Returns whether the body has any byte. For a request whose body will not be read. */
   boolean hasBody() throws IOException {
     if (!HttpUtil.isTransferEncodingChunked(request)) {

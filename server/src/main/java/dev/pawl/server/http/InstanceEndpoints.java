@@ -227,12 +227,18 @@ final class InstanceEndpoints {
       return Responses.createJson(new Row().add("imported_count", states.getImportedCount()));
     }
     exchange.markFailedSteps();
-    return describeConflicts(states, conflictLines);
+    return describeConflicts(
+        states, conflictLines, exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER));
   }
 
-  private static FullHttpResponse describeConflicts(InstanceImport states, List<Long> lines) {
+  /** Without an idempotency key, a repeat would put the lines that have no etag a second time. */
+  private static FullHttpResponse describeConflicts(
+      InstanceImport states, List<Long> lines, boolean hasIdempotencyKey) {
     ErrorCode cause = ErrorCode.GENERATION_MISMATCH;
-    HttpResponseStatus status = Problems.getStatus(cause);
+    HttpResponseStatus status =
+        states.getImportedCount() == 0 || hasIdempotencyKey
+            ? Problems.getStatus(cause)
+            : Problems.UNREPEATABLE_STATUS;
     String detail =
         "the instances of conflict_lines do not match their etags, and were left unchanged; list them again, or pass overwrite=true";
     ObjectNode problem =

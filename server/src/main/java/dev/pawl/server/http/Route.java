@@ -69,7 +69,7 @@ record Route(
     return new Route(method, segments, queryParameters, inputs, condition, handler);
   }
 
-  /** Throws if a request has a query parameter, key or body that the handler would ignore. */
+  /** Throws if a request has a query parameter, header or body that the handler would ignore. */
   void requireKnownInputs(Exchange exchange) throws IOException {
     for (String name : exchange.getQueryParameterNames()) {
       if (!queryParameters.contains(name)) {
@@ -88,6 +88,9 @@ record Route(
     if (!inputs.contains(Input.BODY) && exchange.hasBody()) {
       throw Problems.createInvalidArgument(
           "this operation takes no request body; " + describeQueryParameters());
+    }
+    if (inputs.contains(Input.BODY)) {
+      exchange.requirePlainBody();
     }
   }
 

@@ -120,6 +120,20 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
+  void partialImportWithoutAnIdempotencyKeyGetsNoRetriableStatus() throws Exception {
+    Caller admin = createTenant("partial-import");
+    String path = "/modules/echo/instances";
+    admin.callSuccessfully("PUT", path + "/a", "a");
+    String lines = admin.getJson(path + "/a") + "\n{\"key\": \"b\", \"state_base64\": \"AQ==\"}";
+    admin.callSuccessfully("PUT", path + "/a", "later");
+
+    var response = admin.call("POST", path, lines);
+
+    assertProblem(response, 424, "PARTIALLY_APPLIED");
+    assertThat(response.body()).contains("\"imported_count\":1", "\"conflict_lines\":[1]");
+  }
+
+  @Test
   void putComparesTheStatesHash() throws Exception {
     Caller admin = createTenant("state-hash");
     String path = "/modules/echo/instances/k";

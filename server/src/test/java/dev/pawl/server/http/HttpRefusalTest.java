@@ -124,6 +124,19 @@ class HttpRefusalTest extends HttpTestBase {
     assertThat(postChunked(caller, reset, "").statusCode()).isEqualTo(204);
   }
 
+  @Test
+  void encodedOrPartialBodyIsRefused() throws Exception {
+    Caller caller = createTenant("encoded");
+    String path = INSTANCES + "k";
+    caller.callSuccessfully("PUT", path, "plain", "Content-Encoding", "identity");
+
+    assertInvalid(caller.call("PUT", path, "compressed", "Content-Encoding", "gzip"));
+    assertInvalid(caller.call("PUT", path, "part", "Content-Range", "bytes 4-7/8"));
+    assertInvalid(caller.call("POST", "/messages", MESSAGE, "Content-Encoding", "br"));
+
+    assertThat(getState(caller, "k")).asString(UTF_8).isEqualTo("plain");
+  }
+
   private static Caller createTenantWithOneInstancePerPartition(String tenant) throws Exception {
     Caller caller = createTenant(tenant);
     Quotas defaults = Quotas.DEFAULT;

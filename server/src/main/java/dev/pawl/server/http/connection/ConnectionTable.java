@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ public final class ConnectionTable {
         && replaceHeadCharge(connection, new HeadCharge(ownerId, sizeBytes)) == null;
   }
 
-  /** Closes the owner's idle connections with large heads to make room, or returns the refusal. */
+  /** Closes idle connections with large heads, the owner's first, or returns the refusal. */
   private @Nullable Failure replaceHeadCharge(HttpConnection connection, HeadCharge charge) {
     while (true) {
       Failure refusal = heads.acquireOrRefuse(charge.ownerId(), charge.sizeBytes());
@@ -71,17 +72,28 @@ public final class ConnectionTable {
         headCharges.put(connection, charge);
         return null;
       }
-      SequencedSet<HttpConnection> idle =
-          idleByOwnerId.getOrDefault(charge.ownerId(), new LinkedHashSet<>());
       Optional<HttpConnection> oldest =
-          headCharges.keySet().stream()
-              .filter(other -> !other.equals(connection) && idle.contains(other))
-              .findFirst();
+          findOldestIdle(connection, ownerId -> ownerId == charge.ownerId())
+              .or(() -> findOldestIdle(connection, _ -> true));
       if (oldest.isEmpty()) {
         return refusal;
       }
       evict(oldest.get());
     }
+  }
+
+  /** Considers only the connections that have a charge for heads. */
+  private Optional<HttpConnection> findOldestIdle(
+      HttpConnection excluded, IntPredicate ownerFilter) {
+    return headCharges.keySet().stream()
+        .filter(other -> !other.equals(excluded))
+        .filter(
+            other -> {
+              int ownerId = requireNonNull(ownerIds.get(other));
+              SequencedSet<HttpConnection> idle = idleByOwnerId.get(ownerId);
+              return ownerFilter.test(ownerId) && idle != null && idle.contains(other);
+            })
+        .findFirst();
   }
 
   private void releaseHeadCharge(HttpConnection connection) {

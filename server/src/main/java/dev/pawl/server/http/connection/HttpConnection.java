@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -103,16 +104,21 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   /** The memory of {@link #events}, without the bytes of bodies. */
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  // Only the channel's thread uses these two.
+  // Only the channel's thread uses these three.
+  /** The body's bytes from the current read, which become one {@link Chunk}. */
+  private @Nullable ByteArrayOutputStream pendingBody;
+
   private long undecodedBytes;
   private LongPredicate memoryCheck = _ -> true;
 
+  /** The HTTP codec, and then this handler, must be added to the end of the pipeline. */
   public HttpConnection(Channel channel, Duration writeTimeout) {
     this.channel = channel;
     this.writeTimeout = writeTimeout;
     // A client that shuts its output down after a request still reads the response.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    channel.pipeline().addFirst(new ReadGuard(), new InputMeter());
+    // The meter follows TLS, whose records would otherwise count as undecoded heads.
+    channel.pipeline().addFirst(new ReadGuard()).addLast(new InputMeter());
   }
 
   /** {@code memoryCheck} gets each new peak of the memory for heads, and may refuse it. */
@@ -203,23 +209,53 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
       addEvent(new Head(request, estimateBytes(request)));
     }
     if (message.decoderResult().isFailure()) {
-      events.add(new EndOfInput());
+      endInput();
     } else if (message instanceof HttpContent content) {
-      addEvent(
-          new Chunk(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent));
+      addContent(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent);
     }
+  }
+
+  /** One read may have thousands of small chunks, each of which would be charged as an event. */
+  private void addContent(byte[] bytes, boolean isLast) {
+    if (pendingBody == null && isLast) {
+      addEvent(new Chunk(bytes, true));
+      return;
+    } else if (pendingBody == null) {
+      pendingBody = new ByteArrayOutputStream(bytes.length);
+    }
+    pendingBody.writeBytes(bytes);
+    if (isLast) {
+      flushBody(true);
+    }
+  }
+
+  private void flushBody(boolean isLast) {
+    if (pendingBody != null) {
+      addEvent(new Chunk(pendingBody.toByteArray(), isLast));
+      pendingBody = null;
+    }
+  }
+
+  private void endInput() {
+    flushBody(false);
+    events.add(new EndOfInput());
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    flushBody(false);
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      events.add(new EndOfInput());
+      endInput();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    events.add(new EndOfInput());
+    endInput();
   }
 
   @Override
