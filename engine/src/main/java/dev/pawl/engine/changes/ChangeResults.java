@@ -1,6 +1,8 @@
 package dev.pawl.engine.changes;
 
+import dev.pawl.engine.log.SplitMix;
 import dev.pawl.engine.state.rows.RowKind;
+import dev.pawl.engine.state.rows.RowKind.TableLoad;
 import dev.pawl.engine.state.rows.Table;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -12,6 +14,7 @@ import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +72,24 @@ public final class ChangeResults implements RowKind {
     while (sizeBytes > MAX_COUNT * OVERHEAD_BYTES) {
       sizeBytes -= OVERHEAD_BYTES + resultsByNonce.sequencedValues().removeFirst().length;
     }
+  }
+
+  /** The result stays under an unused nonce, since positions follow from the number of results. */
+  void releaseNonce(long nonce) {
+    if (!resultsByNonce.containsKey(nonce)) {
+      return;
+    }
+    long unusedNonce = SplitMix.mix(nonce + decidedCount);
+    while (resultsByNonce.containsKey(unusedNonce)) {
+      unusedNonce++;
+    }
+    SequencedMap<Long, byte[]> earlierResults = new LinkedHashMap<>(resultsByNonce);
+    resultsByNonce.clear();
+    for (Map.Entry<Long, byte[]> result : earlierResults.entrySet()) {
+      resultsByNonce.put(
+          result.getKey() == nonce ? unusedNonce : result.getKey(), result.getValue());
+    }
+    isDirty = true;
   }
 
   @Override

@@ -22,6 +22,9 @@ public final class ChangesFeature implements Feature {
         .setHandler(
             (record, entry) -> results.add(record.getId(), record.copyEffects(entry)),
             RecordType.DECIDE_CHANGE);
+    scope
+        .applier()
+        .setHandler((record, _) -> results.releaseNonce(record.getId()), RecordType.RELEASE_NONCE);
     scope.hooks().changeOrder = this::getChangeOrder;
   }
 

@@ -176,5 +176,10 @@ public enum RecordType {
    * a {@link Hold} of {@code id} milliseconds from the time {@code value}. It needs cluster version
    * 6.
    */
-  NOTE_HOLD
+  NOTE_HOLD,
+  /**
+   * {@code tenant, stream, id, 0}: a later change with the nonce {@code id} does not get the result
+   * that is remembered under it. It needs cluster version 6.
+   */
+  RELEASE_NONCE
 }
