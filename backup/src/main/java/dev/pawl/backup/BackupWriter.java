@@ -1,5 +1,6 @@
 package dev.pawl.backup;
 
+import dev.pawl.backup.repository.Workers;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.backup.repository.ChunkIndex;
@@ -24,8 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies one cut of a cluster to a target. */
 final class BackupWriter {
-  /** A backup that this process has written, with the versions of its partitions' cuts. */
-  record OwnBackup(String id, Map<Integer, CutVersion> versionsByPartition) {}
+  /**
+   * A backup that this process has written, with the versions of its partitions' cuts.
+   *
+   * @param chainIndex how many backups ago every shared object was verified
+   */
+  record OwnBackup(String id, Map<Integer, CutVersion> versionsByPartition, int chainIndex) {}
+
+  /** A binary is verified once in as many backups as may share a pack. */
+  private static final int VERIFICATION_PERIOD = PackWriter.MAX_REUSE_COUNT + 1;
 
   private final ClusterAccess cluster;
   private final Repository repository;
@@ -41,7 +49,8 @@ final class BackupWriter {
   /** Those of {@link #indexesByPartition} that are known. */
   private final Map<Integer, CutVersion> versionsByPartition = new ConcurrentHashMap<>();
 
-  private boolean verifiesReusedObjects = true;
+  /** See {@link OwnBackup#chainIndex}. */
+  private int chainIndex;
 
   BackupWriter(ClusterAccess cluster, BackupContext context, int nonce) {
     this.cluster = cluster;
@@ -54,18 +63,19 @@ final class BackupWriter {
   /**
    * Lets this backup share the intact objects of {@code previous}.
    *
-   * @param own unless null, {@code previous} as it was just written. Its objects are then not read
-   *     back, and neither are the partitions that have not changed since
+   * @param own the last backup of this process, or null. If it is {@code previous}, its packs are
+   *     not read back, and neither are the partitions that have not changed since
    */
-  void reuseBackup(Manifest previous, @Nullable OwnBackup own) {
-    if (own != null) {
-      verifiesReusedObjects = false;
+  void reuseBackup(String previousId, Manifest previous, @Nullable OwnBackup own) {
+    upload.writeBase(previousId);
+    if (own != null && own.id().equals(previousId)) {
+      chainIndex = own.chainIndex() + 1;
       versionsByPartition.putAll(own.versionsByPartition());
     }
     workers.runAll(
         previous.binaries(),
         binary -> {
-          if (isReusable(binary)) {
+          if (!isVerificationDue(binary) || repository.isIntact(binary)) {
             binariesBySha256.put(binary.sha256(), binary);
           }
         });
@@ -74,8 +84,14 @@ final class BackupWriter {
     }
   }
 
-  private boolean isReusable(StoredObject object) {
-    return !verifiesReusedObjects || repository.isIntact(object);
+  /** Unlike a pack, an intact binary is never replaced, so each backup verifies a share of them. */
+  private boolean isVerificationDue(StoredObject binary) {
+    return chainIndex == 0
+        || Math.floorMod((long) binary.sha256().hashCode() + chainIndex, VERIFICATION_PERIOD) == 0;
+  }
+
+  private boolean isReusable(StoredObject pack) {
+    return chainIndex > 0 || repository.isIntact(pack);
   }
 
   /** After a failure, it may be called again with another cut id. */
@@ -115,7 +131,7 @@ final class BackupWriter {
                   cut.getUnusedEpoch(),
                   cut.getRecordedMillis(),
                   ledger));
-      return new OwnBackup(id, Map.copyOf(versionsByPartition));
+      return new OwnBackup(id, Map.copyOf(versionsByPartition), chainIndex);
     }
   }
 

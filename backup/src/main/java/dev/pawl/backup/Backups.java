@@ -1,5 +1,6 @@
 package dev.pawl.backup;
 
+import dev.pawl.backup.repository.Workers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -44,6 +45,8 @@ public final class Backups {
   public record Summary(
       String id, long createdAtMillis, int tenantCount, long sizeBytes, long copiedBytes) {}
 
+  private record StoredBackup(String id, Manifest manifest) {}
+
   private static final int THREAD_COUNT = 8;
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(5);
@@ -67,9 +70,10 @@ public final class Backups {
 
   /** With a {@code threadCount} of 1 and a seeded {@code random}, it is deterministic. */
   public Backups(ObjectStore target, int threadCount, RandomGenerator random) {
-    repository = new Repository(target);
+    Workers workers = new Workers(threadCount);
+    repository = new Repository(target, workers);
     leases = new RestoreLeases(target);
-    context = new BackupContext(repository, new Workers(threadCount), new BackupProgress());
+    context = new BackupContext(repository, workers, new BackupProgress());
     this.random = random;
   }
 
@@ -107,19 +111,13 @@ public final class Backups {
       ClusterAccess cluster, boolean isFull, BackupWriter.@Nullable OwnBackup own) {
     lastOwnBackup = null; // After a failure, the next backup verifies what it shares.
     BackupWriter writer = new BackupWriter(cluster, context, random.nextInt());
-    Optional<Manifest> ownManifest =
-        Optional.ofNullable(own)
-            .map(BackupWriter.OwnBackup::id)
-            .filter(id -> listIds().reversed().indexOf(id) == 0)
-            .flatMap(this::findManifest);
-    Optional<Manifest> previous = ownManifest.or(this::findLastManifest);
+    Optional<StoredBackup> previous = findLastBackup();
     if (!isFull) {
-      previous.ifPresent(
-          manifest -> writer.reuseBackup(manifest, ownManifest.isPresent() ? own : null));
+      previous.ifPresent(last -> writer.reuseBackup(last.id(), last.manifest(), own));
     }
     for (int attempt = 1; ; attempt++) {
       try {
-        previous.ifPresent(manifest -> requireRestored(manifest.catalog(), cluster));
+        previous.ifPresent(last -> requireRestored(last.manifest().catalog(), cluster));
         lastOwnBackup = writer.writeBackup(random.nextLong(1, Long.MAX_VALUE));
         return describeBackup(lastOwnBackup.id());
       } catch (PawlException e) {
@@ -160,15 +158,15 @@ public final class Backups {
     stopTimer.run();
   }
 
-  /** Returns the latest manifest that is intact. */
-  private Optional<Manifest> findLastManifest() {
+  /** Returns the latest backup whose manifest is intact. */
+  private Optional<StoredBackup> findLastBackup() {
     // An earlier manifest also shows which cluster the target belongs to.
-    return listIds().reversed().stream().flatMap(id -> findManifest(id).stream()).findFirst();
+    return listIds().reversed().stream().flatMap(id -> findBackup(id).stream()).findFirst();
   }
 
-  private Optional<Manifest> findManifest(String id) {
+  private Optional<StoredBackup> findBackup(String id) {
     try {
-      return Optional.of(repository.readManifest(id));
+      return Optional.of(new StoredBackup(id, repository.readManifest(id)));
     } catch (DamagedBackupException _) {
       return Optional.empty();
     }
@@ -219,8 +217,8 @@ public final class Backups {
       ClusterAccess cluster, int keptCount, @Nullable String fullId) {
     List<String> restoringTenants =
         new ArrayList<>(cluster.callCatalog(new ExportCatalog()).restoringTenants());
-    findLastManifest()
-        .ifPresent(last -> restoringTenants.addAll(last.catalog().restoringTenants()));
+    findLastBackup()
+        .ifPresent(last -> restoringTenants.addAll(last.manifest().catalog().restoringTenants()));
     if (!restoringTenants.isEmpty() && listIds().size() > keptCount) {
       throw new PawlException(
           ErrorCode.OUTCOME_UNKNOWN,

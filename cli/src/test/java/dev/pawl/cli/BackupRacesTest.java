@@ -1,5 +1,6 @@
 package dev.pawl.cli;
 
+import dev.pawl.backup.repository.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -76,43 +77,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Backups and restores that are interrupted, or beside which something else happens. */
 @Timeout(120)
 @Tag("slow")
-class BackupRacesTest {
-  private static final String COUNTER =
-      "export function onMessage(m, c) { c.state.count = (c.state.count ?? 0) + 1; c.emit('alert'); }";
-
+class BackupRacesTest extends BackupTestBase {
   /** Ends a command as a signal would, with no cleanup. */
   private static final class Interruption extends RuntimeException {}
-
-  @TempDir Path directory;
-  private LocalCluster cluster;
-  private PawlClient client;
-  private ClusterAccess access;
-  private ObjectStore store;
-  private Backups backups;
-
-  @BeforeEach
-  void createTenant() throws IOException {
-    startCluster();
-    store = ObjectStore.open(directory.resolve("target").toString());
-    backups = new Backups(store);
-    run("tenant", "create", "acme");
-    deploy("acme/gps/counter", COUNTER);
-    send("acme/gps");
-  }
-
-  private void startCluster() throws IOException {
-    cluster =
-        LocalCluster.startTemporary(
-            LocalClusterSpec.ofNodes(1).withSmallFootprint().withPartitionCount(1));
-    client = cluster.connect();
-    access = ClusterAccess.of(client);
-  }
-
-  @AfterEach
-  void stopCluster() {
-    client.close();
-    cluster.close();
-  }
 
   @Test
   void nextBackupReadsAPartitionOnlyOnceItHasChanged() throws IOException {
@@ -159,6 +126,30 @@ class BackupRacesTest {
                 .packs())
         .isNotEmpty()
         .noneMatch(pack -> pack.object().name().contains(firstId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 15})
+  void nextBackupsReplaceEveryDamagedObjectWithin16Backups(int earlierCount) throws IOException {
+    setConfigs(0, 8);
+    backups.createBackup(access, false);
+    for (int count = 0; count < earlierCount; count++) {
+      backups.createNextBackup(access);
+    }
+    Repository repository = new Repository(store);
+    Manifest manifest = repository.readManifest(backups.resolveId(null));
+    manifest.binaries().forEach(binary -> store.writeObject(binary.name(), new byte[1]));
+    repository
+        .readIndex(manifest.indexes().getFirst())
+        .packs()
+        .forEach(pack -> store.writeObject(pack.object().name(), new byte[1]));
+
+    for (int count = 0; count < 16; count++) {
+      backups.createNextBackup(access);
+    }
+
+    assertThat(manifest.binaries()).hasSizeGreaterThan(8);
+    backups.verifyBackup(backups.resolveId(null));
   }
 
   @Test
@@ -882,50 +873,6 @@ class BackupRacesTest {
         action);
   }
 
-  /** Returns an access whose replies of {@code type} pass through {@code mapper}. */
-  private <R> ClusterAccess mapReplies(Class<R> type, UnaryOperator<R> mapper) {
-    InvocationHandler handler =
-        (proxy, method, arguments) -> {
-          if (method.isDefault()) {
-            return InvocationHandler.invokeDefault(proxy, method, arguments);
-          }
-          Object result = method.invoke(access, arguments);
-          return result instanceof CompletableFuture<?> call
-              ? call.thenApply(it -> type.isInstance(it) ? mapper.apply(type.cast(it)) : it)
-              : result;
-        };
-    Class<?>[] types = {ClusterAccess.class};
-    return (ClusterAccess) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler);
-  }
-
-  /** Runs {@code action} before the first call of {@code target} that has a matching argument. */
-  private static <T> T intercept(
-      Class<T> type, T target, Predicate<Object> matches, Executable action) {
-    AtomicBoolean hasRun = new AtomicBoolean();
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (proxy, method, arguments) -> {
-              if (method.isDefault()) {
-                return InvocationHandler.invokeDefault(proxy, method, arguments);
-              } else if (arguments != null
-                  && Stream.of(arguments).anyMatch(matches)
-                  && !hasRun.getAndSet(true)) {
-                action.execute();
-              }
-              try {
-                return method.invoke(target, arguments);
-              } catch (InvocationTargetException e) {
-                throw e.getCause();
-              }
-            }));
-  }
-
-  private CatalogBackup exportCatalog() {
-    return access.callCatalog(new ExportCatalog());
-  }
-
   private void setConfigs(int firstValue, int endValue) throws IOException {
     for (int value = firstValue; value < endValue; value++) {
       run(
@@ -937,28 +884,4 @@ class BackupRacesTest {
     }
   }
 
-  private int countInstances(String module) throws IOException {
-    return run("instance", "list", module, "--json").parseRows().size();
-  }
-
-  private void deploy(String module, String script) throws IOException {
-    run("module", "deploy", module, writeFile("module.js", script));
-  }
-
-  private void send(String stream) throws IOException {
-    run("send", stream, "--file", writeFile("input", "{\"key\": \"k\", \"payload\": 1}"));
-  }
-
-  private String writeFile(String name, String content) throws IOException {
-    return Files.writeString(directory.resolve(name), content).toString();
-  }
-
-  private CommandResult run(String... arguments) {
-    return tryRun(arguments).assertSuccess();
-  }
-
-  private CommandResult tryRun(String... arguments) {
-    return CommandResult.execute(
-        ClientCommandsTestBase.concatenate(arguments, "--data-dir=" + cluster.getDirectory()));
-  }
 }

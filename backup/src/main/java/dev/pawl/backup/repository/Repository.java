@@ -1,5 +1,6 @@
 package dev.pawl.backup.repository;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.BackupItem;
@@ -31,11 +32,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * manifests/ID    a {@link Manifest}; the backup is complete once it exists
  * data/ID.N       a binary, pack or index that backup ID wrote, and that later ones may share
+ * data/ID.base.B  empty; backup ID shares objects only with backup B, whose hyphen is an underscore
  * </pre>
  */
 public final class Repository {
   static final String MANIFESTS = "manifests/";
   private static final String DATA = "data/";
+  private static final String BASE_INFIX = ".base.";
   private static final int NUMBER_LENGTH = 8;
   private static final String ID_PATTERN = "(\\d{8}-[0-9a-f]{8})";
   private static final Pattern MANIFEST_NAME = Pattern.compile(MANIFESTS + ID_PATTERN);
@@ -58,6 +61,11 @@ public final class Repository {
       return new StoredObject(name, Sha256.computeHex(content), content.length);
     }
 
+    /** Declares that this backup needs no objects but its own and those that another needs. */
+    public void writeBase(String baseId) {
+      store.writeObject(DATA + id + BASE_INFIX + baseId.replace('-', '_'), Bytes.EMPTY);
+    }
+
     public long getCopiedBytes() {
       return copiedBytes.get();
     }
@@ -77,12 +85,18 @@ public final class Repository {
   }
 
   private final ObjectStore store;
+  private final Workers workers;
 
   /** Of the kept backups, so that repeated deletions read each one's indexes only once. */
   private final Map<String, List<String>> referencedNamesById = new HashMap<>();
 
   public Repository(ObjectStore store) {
+    this(store, new Workers(1));
+  }
+
+  public Repository(ObjectStore store, Workers workers) {
     this.store = store;
+    this.workers = workers.scaleForSmallRequests();
   }
 
   private static DamagedBackupException createDeletionError() {
@@ -179,13 +193,7 @@ public final class Repository {
     List<String> oldIds = ids.subList(0, Math.max(0, ids.size() - keptCount));
     Set<String> unusedNames = listDataNames();
     List<String> keptIds = ids.subList(oldIds.size(), ids.size());
-    Set<String> usedNames = new HashSet<>();
-    referencedNamesById.keySet().retainAll(Set.copyOf(keptIds));
-    for (String id : keptIds) {
-      usedNames.addAll(
-          referencedNamesById.computeIfAbsent(id, _ -> listReferencedNames(readManifest(id))));
-      usedNames.add(getMarkerName(id));
-    }
+    Set<String> usedNames = listUsedNames(keptIds, unusedNames);
     unusedNames.removeAll(usedNames);
     leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
     oldIds.forEach(id -> store.deleteUnlessLocked(MANIFESTS + id));
@@ -212,6 +220,41 @@ public final class Repository {
     return oldIds;
   }
 
+  /**
+   * Returns the objects to keep for {@code keptIds}. A backup whose base is kept adds only objects
+   * of its own, so usually only the oldest is read, however many are kept.
+   */
+  private Set<String> listUsedNames(List<String> keptIds, Set<String> dataNames) {
+    Set<String> keptIdSet = Set.copyOf(keptIds);
+    Set<String> derivedIds = new HashSet<>();
+    for (String name : dataNames) {
+      String id = getWriterId(name);
+      if (keptIdSet.contains(id) && name.startsWith(BASE_INFIX, DATA.length() + id.length())) {
+        String baseId = name.substring((DATA + id + BASE_INFIX).length()).replace('_', '-');
+        if (keptIdSet.contains(baseId) && baseId.compareTo(id) < 0) {
+          derivedIds.add(id);
+        }
+      }
+    }
+    Set<String> usedNames =
+        dataNames.stream()
+            .filter(name -> derivedIds.contains(getWriterId(name)))
+            .collect(Collectors.toCollection(HashSet::new));
+    referencedNamesById.keySet().retainAll(keptIdSet);
+    for (String id : keptIds) {
+      if (!derivedIds.contains(id)) {
+        usedNames.addAll(
+            referencedNamesById.computeIfAbsent(id, _ -> listReferencedNames(readManifest(id))));
+      }
+      usedNames.add(getMarkerName(id));
+    }
+    return usedNames;
+  }
+
+  private static String getWriterId(String dataName) {
+    return dataName.substring(DATA.length(), dataName.indexOf('.'));
+  }
+
   /** An object that a kept backup needs was deleted by mistake, and must stay recoverable. */
   private void purgeOlderObjects(
       String directory, Pattern pattern, String firstKeptId, Set<String> usedNames) {
@@ -235,22 +278,19 @@ public final class Repository {
    * completes meanwhile either withdraws, or is seen here.
    */
   private void deleteUnusedObjects(Set<String> names, List<String> knownIds) {
-    extractIds(names, DATA_NAME)
-        .distinct()
-        .map(Repository::getMarkerName)
-        .filter(names::contains)
-        .forEach(store::deleteObject);
-    if (knownIds.containsAll(listIds())) {
-      names.forEach(store::deleteObject);
+    Predicate<String> isMarker = name -> name.equals(getMarkerName(getWriterId(name)));
+    workers.runAll(names.stream().filter(isMarker).toList(), store::deleteObject);
+    if (Set.copyOf(knownIds).containsAll(listIds())) {
+      workers.runAll(names.stream().filter(isMarker.negate()).toList(), store::deleteObject);
     }
   }
 
   private List<String> listReferencedNames(Manifest manifest) {
     List<StoredObject> objects = new ArrayList<>(manifest.binaries());
-    for (StoredObject index : manifest.indexes()) {
-      objects.add(index);
-      readIndex(index).packs().forEach(pack -> objects.add(pack.object()));
-    }
+    objects.addAll(manifest.indexes());
+    workers
+        .mapAll(manifest.indexes(), index -> readIndex(index).packs())
+        .forEach(packs -> packs.forEach(pack -> objects.add(pack.object())));
     return objects.stream().map(StoredObject::name).toList();
   }
 }

@@ -1,5 +1,7 @@
 package dev.pawl.backup.repository;
 
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import java.util.function.UnaryOperator;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
@@ -10,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
@@ -33,6 +34,10 @@ final class S3Store implements ObjectStore {
   private volatile boolean isVersioned;
 
   S3Store(String target) {
+    this(target, UnaryOperator.identity());
+  }
+
+  S3Store(String target, UnaryOperator<S3ClientBuilder> customizer) {
     this.target = target;
     String path = target.substring(SCHEME.length()) + (target.endsWith("/") ? "" : "/");
     int bucketLength = path.indexOf('/');
@@ -46,7 +51,7 @@ final class S3Store implements ObjectStore {
     client =
         callSdk(
             () ->
-                S3Client.builder()
+                customizer.apply(S3Client.builder())
                     .forcePathStyle(true)
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .build());
@@ -77,7 +82,7 @@ final class S3Store implements ObjectStore {
       return object.asByteArrayUnsafe();
     } catch (NoSuchKeyException _) {
       return null;
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       throw convertError(e);
     }
   }
@@ -105,7 +110,7 @@ final class S3Store implements ObjectStore {
         isVersioned = true;
         deleteVersions(key);
       }
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       throw convertError(e);
     }
   }
@@ -119,7 +124,7 @@ final class S3Store implements ObjectStore {
     }
     try {
       deleteVersions(prefix + name);
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       throw convertError(e);
     }
   }
@@ -139,7 +144,7 @@ final class S3Store implements ObjectStore {
           .filter(key -> isMatchingName.test(key.substring(prefix.length())))
           .toList()
           .forEach(this::deleteVersions);
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       throw convertError(e);
     }
   }
@@ -167,12 +172,13 @@ final class S3Store implements ObjectStore {
   private <T> T callSdk(Supplier<T> call) {
     try {
       return call.get();
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       throw convertError(e);
     }
   }
 
-  private UncheckedIOException convertError(SdkException error) {
+  /** A provider of credentials may throw any exception, which the SDK does not wrap. */
+  private UncheckedIOException convertError(RuntimeException error) {
     return new UncheckedIOException(new IOException(target + ": " + error.getMessage(), error));
   }
 }

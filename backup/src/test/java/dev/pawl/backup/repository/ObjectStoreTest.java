@@ -1,12 +1,13 @@
 package dev.pawl.backup.repository;
 
+import software.amazon.awssdk.auth.credentials.ProcessCredentialsProvider;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.pawl.backup.Workers;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -147,6 +148,31 @@ class ObjectStoreTest {
     }
 
     assertThat(authorizations).singleElement().asString().contains("Credential=ROLEKEY/");
+  }
+
+  @Test
+  void failureOfACredentialProcessIsAnIoError() throws IOException {
+    Properties savedProperties = (Properties) System.getProperties().clone();
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      configureSdk(socket.getLocalPort());
+      try (ObjectStore store =
+          new S3Store(
+              "s3://bucket",
+              builder ->
+                  builder.credentialsProvider(
+                      ProcessCredentialsProvider.builder().command(List.of("false")).build()))) {
+        List<ThrowingCallable> calls =
+            List.of(
+                () -> store.writeObject("data/1", new byte[1]),
+                () -> store.readObject("data/1"),
+                () -> store.listNames("data/"),
+                () -> store.deleteObject("data/1"));
+
+        calls.forEach(call -> assertThatThrownBy(call).isInstanceOf(UncheckedIOException.class));
+      }
+    } finally {
+      System.setProperties(savedProperties);
+    }
   }
 
   private static void configureSdk(int port) {

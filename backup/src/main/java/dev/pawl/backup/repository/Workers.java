@@ -1,4 +1,4 @@
-package dev.pawl.backup;
+package dev.pawl.backup.repository;
 
 import dev.pawl.client.PawlClient;
 import java.util.List;
@@ -10,8 +10,15 @@ import java.util.function.Function;
 
 /** Runs a task for many inputs. With a {@code threadCount} of 1, it uses the caller's thread. */
 public record Workers(int threadCount) {
+  private static final int SMALL_REQUEST_FACTOR = 4;
+
+  /** Returns the workers for requests that carry few bytes, and so mostly wait for the target. */
+  Workers scaleForSmallRequests() {
+    return threadCount == 1 ? this : new Workers(SMALL_REQUEST_FACTOR * threadCount);
+  }
+
   /** Returns the results in order. After a failure, it waits only for the tasks that run. */
-  <T, R> List<R> mapAll(List<T> inputs, Function<T, R> task) {
+  public <T, R> List<R> mapAll(List<T> inputs, Function<T, R> task) {
     if (threadCount == 1) {
       return inputs.stream().map(task).toList();
     }
