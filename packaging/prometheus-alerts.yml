@@ -65,6 +65,14 @@ groups:
           severity: warning
         annotations:
           description: "The last complete backup is over 26 hours old. Check the output of 'pawl backup create'."
+      - alert: PawlBackupMissing
+        # The age exists from the cluster's first backup on, and from cluster version 5.
+        expr: absent(pawl_backup_age_seconds)
+        for: 26h
+        labels:
+          severity: warning
+        annotations:
+          description: "The cluster has made no backup. A restored cluster needs a 'pawl backup create' of its own."
       - alert: PawlCertificateExpiring
         expr: pawl_tls_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels:

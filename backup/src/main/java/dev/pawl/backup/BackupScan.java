@@ -1,5 +1,7 @@
 package dev.pawl.backup;
 
+import dev.pawl.protocol.PartitionRequest.Pipeline;
+import java.util.Comparator;
 import dev.pawl.backup.repository.Manifest;
 import dev.pawl.backup.repository.Repository;
 import dev.pawl.protocol.BackupItem;
@@ -20,6 +22,7 @@ final class BackupScan {
   private final Map<Outbox, Long> appliedSequences = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> tenantIdsByStreamId = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> highestVersionsByModuleId = new ConcurrentHashMap<>();
+  private final Set<Pipeline> pipelines = ConcurrentHashMap.newKeySet();
   private final Set<Integer> timerStreamIds = ConcurrentHashMap.newKeySet();
 
   BackupScan(BackupContext context, Manifest manifest) {
@@ -50,13 +53,15 @@ final class BackupScan {
 
   private void addItem(int partition, BackupItem anyItem) {
     switch (anyItem) {
-      case SavedForwardMark item ->
-          appliedSequences.put(
-              new Outbox(
-                  item.sendingStreamId(), item.sendingPartition(), item.streamId(), partition),
-              item.sequence());
+      case SavedForwardMark item -> {
+        pipelines.add(new Pipeline(item.sendingStreamId(), item.streamId()));
+        appliedSequences.put(
+            new Outbox(item.sendingStreamId(), item.sendingPartition(), item.streamId(), partition),
+            item.sequence());
+      }
       case SavedTotals item -> tenantIdsByStreamId.putIfAbsent(item.streamId(), item.tenantId());
       case SavedForward item -> {
+        pipelines.add(new Pipeline(item.streamId(), item.destinationStreamId()));
         Integer tenantId = tenantIdsByStreamId.get(item.streamId());
         if (tenantId != null) {
           tenantIdsByStreamId.putIfAbsent(item.destinationStreamId(), tenantId);
@@ -73,6 +78,15 @@ final class BackupScan {
       }
       default -> {}
     }
+  }
+
+  /** Returns the pairs of streams that have exchanged a message, or are about to, in order. */
+  List<Pipeline> listPipelines() {
+    return pipelines.stream()
+        .sorted(
+            Comparator.comparingInt(Pipeline::sendingStreamId)
+                .thenComparingInt(Pipeline::destinationStreamId))
+        .toList();
   }
 
   boolean hasTimers(int streamId) {

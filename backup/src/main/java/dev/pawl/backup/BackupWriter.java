@@ -1,5 +1,7 @@
 package dev.pawl.backup;
 
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
+import java.time.Duration;
 import dev.pawl.backup.repository.Workers;
 import static java.util.Objects.requireNonNullElse;
 
@@ -95,8 +97,10 @@ final class BackupWriter {
   }
 
   /** After a failure, it may be called again with another cut id. */
-  OwnBackup writeBackup(long cutId) {
+  OwnBackup writeBackup(long cutId, Duration pingTimeout) {
     progress.startPhase("taking a cut", 0);
+    // A partition that is down fails the attempt here, before any other has paused its forwarding.
+    cluster.callPartitions(new GetHistoryEpoch());
     // Most copying precedes the export before the cut, so that few changes lie between the two.
     copyBinaries(cluster.callCatalog(new ExportCatalog()));
     CatalogBackup earlierCatalog = cluster.callCatalog(new ExportCatalog());
@@ -104,7 +108,7 @@ final class BackupWriter {
     long createdAtMillis = cluster.getEpochMillis();
     // Each of its erasures precedes the cut, and each later one ends after createdAtMillis.
     Ledger ledger = cluster.readLedger(earlierCatalog);
-    try (ClusterCut cut = ClusterCut.take(cluster, cutId)) {
+    try (ClusterCut cut = ClusterCut.take(cluster, cutId, pingTimeout)) {
       CatalogBackup catalog =
           CutCatalog.joinCatalogs(
               earlierCatalog, cluster.callCatalog(new ExportCatalog()), binariesBySha256.keySet());
@@ -130,7 +134,8 @@ final class BackupWriter {
                   upload.getCopiedBytes(),
                   cut.getUnusedEpoch(),
                   cut.getRecordedMillis(),
-                  ledger));
+                  ledger,
+ cut.listPausePositions()));
       return new OwnBackup(id, Map.copyOf(versionsByPartition), chainIndex);
     }
   }

@@ -48,11 +48,15 @@ public final class Backups {
   private record StoredBackup(String id, Manifest manifest) {}
 
   private static final int THREAD_COUNT = 8;
+  private static final int PIPELINE_ITEM_BYTES = 32;
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(5);
 
   /** It doubles, so the attempts outlast the handovers that follow a node's restart. */
   private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** See {@link ClusterCut#take}. It doubles, so that an overloaded cluster gets its backup. */
+  private static final Duration FIRST_PING_TIMEOUT = Duration.ofSeconds(2);
 
   /** The errors of a partition that has lost its cut, or of a node that holds one and is down. */
   private static final Set<ErrorCode> INTERRUPTIONS =
@@ -118,7 +122,10 @@ public final class Backups {
     for (int attempt = 1; ; attempt++) {
       try {
         previous.ifPresent(last -> requireRestored(last.manifest().catalog(), cluster));
-        lastOwnBackup = writer.writeBackup(random.nextLong(1, Long.MAX_VALUE));
+        lastOwnBackup = 
+            writer.writeBackup(
+                random.nextLong(1, Long.MAX_VALUE),
+                FIRST_PING_TIMEOUT.multipliedBy(1L << (attempt - 1)));
         return describeBackup(lastOwnBackup.id());
       } catch (PawlException e) {
         if (!INTERRUPTIONS.contains(e.getCode())) {
@@ -240,6 +247,15 @@ public final class Backups {
 
   /** Like {@link #restoreBackup}, with every option. */
   public RestoreResult runRestore(ClusterAccess cluster, String id, RestoreOptions options) {
+    return runRestore(cluster, id, options, null);
+  }
+
+  /** Without {@code layoutReader}, it leaves {@link DroppedLayouts} as they are. */
+  public RestoreResult runRestore(
+      ClusterAccess cluster,
+      String id,
+      RestoreOptions options,
+      DroppedLayouts.@Nullable LayoutReader layoutReader) {
     CatalogBackup target = cluster.callCatalog(new ExportCatalog());
     long clusterKey = target.partitioner().hashKey0();
     String scope =
@@ -248,6 +264,9 @@ public final class Backups {
     String leaseName = leases.acquireLease(id, scope, cluster.getEpochMillis());
     try {
       Manifest manifest = repository.readManifest(id);
+      if (layoutReader != null) {
+        manifest = new DroppedLayouts(repository, manifest, layoutReader).repairManifest();
+      }
       long minTimeMillis = options.resetsTime() ? 0 : awaitMinTimeMillis(manifest, target, cluster);
       RestoreResult result = restoreTenants(cluster, id, manifest, options, minTimeMillis);
       leases.releaseLeases(scope);
@@ -266,9 +285,7 @@ public final class Backups {
    */
   private static long awaitMinTimeMillis(
       Manifest manifest, CatalogBackup target, ClusterAccess cluster) {
-    if (target.isOfSameCluster(manifest.catalog())) {
-      return 0;
-    } else if (target.tenants().isEmpty()) {
+    if (target.tenants().isEmpty()) {
       return manifest.recordedMillis();
     }
     long clusterMillis =
@@ -309,17 +326,30 @@ public final class Backups {
     RestoreLedger ledger = new RestoreLedger(manifest, tenants);
     addLaterLedgers(id, ledger);
     TokenRestore tokens = catalog.prepareCluster(options, ledger, scan);
-    List<StreamOrigin> origins = catalog.createTenants(scan);
-    Runnable stopRenewals = catalog.startRenewals();
+    List<StreamOrigin> origins = catalog.beginRestore(scan);
+    Runnable stopRenewals = () -> {};
+    OutputIdFilter outputIds;
     try {
-      ItemTranslator translator = catalog.createObjects(scan, origins, tokens);
-      cluster.callPartitions(new SkipCounters(manifest.unusedEpoch(), minTimeMillis));
+      catalog.createLaterTenants();
+      stopRenewals = catalog.startRenewals();
+      catalog.createObjects(scan, tokens);
+      outputIds =
+          new OutputIdFilter(
+              catalog.classifyEarlierOutputs(origins),
+              cluster.callPartitions(new SkipCounters(manifest.unusedEpoch(), minTimeMillis)));
+      ItemTranslator translator = catalog.createTranslator(scan, origins, outputIds);
       context.progress().startPhase("restoring", manifest.sizeBytes());
       context
           .workers()
           .runAll(
               manifest.listPartitions(),
               partition -> restorePartition(cluster, manifest, partition, ledger, translator));
+      if (catalog.isEnabled(ClusterFeature.COMPLETE_RESTORES)) {
+        ItemSender sender = new ItemSender(cluster);
+        translator.translatePipelines(
+            (item, partition) -> sender.addItem(partition, item, PIPELINE_ITEM_BYTES));
+        sender.flush();
+      }
       catalog.releaseTenants(tokens);
     } catch (PawlException | UncheckedIOException | DamagedBackupException e) {
       if (catalog.isRefused() && e instanceof PawlException refusal) {
@@ -335,7 +365,10 @@ public final class Backups {
     return new RestoreResult(
         tenants.size(),
         tokens.listSuspendedTokens().size(),
-        isComplete ? null : ledger.getEndMillis());
+        isComplete ? null : ledger.getEndMillis(),
+        !catalog.isEnabled(ClusterFeature.COMPLETE_RESTORES) && catalog.hasPipeline(scan),
+ outputIds.getReplacedCount(),
+ ledger.countErasedKeys());
   }
 
   private void addLaterLedgers(String id, RestoreLedger ledger) {

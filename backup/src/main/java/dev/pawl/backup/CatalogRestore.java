@@ -1,5 +1,8 @@
 package dev.pawl.backup;
 
+import dev.pawl.backup.OutputIdFilter.EarlierOutputs;
+import dev.pawl.protocol.CatalogRequest.RestoreTenants;
+import dev.pawl.protocol.CatalogRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -53,6 +56,11 @@ import org.jspecify.annotations.Nullable;
 final class CatalogRestore {
   private static final int MAX_REQUEST_BYTES = 2 << 20;
   private static final int MAX_OBJECTS_PER_REQUEST = 128;
+  private static final int MAX_TENANTS_PER_REQUEST = 2_048;
+
+  /** The errors that another run of the same command would get too. */
+  private static final Set<ErrorCode> REFUSALS =
+      Set.of(ErrorCode.QUOTA_EXCEEDED, ErrorCode.PERMISSION_DENIED, ErrorCode.ALREADY_EXISTS);
 
   /** The catalog's leader loads a request's new modules before it answers, so each has few. */
   private static final int NEW_CODE_COST_BYTES = MAX_REQUEST_BYTES / 8;
@@ -86,6 +94,7 @@ final class CatalogRestore {
   private boolean mayLackRevocations;
 
   private boolean lacksClusterSubscription;
+  private boolean isFirstRestore;
   private boolean canDiscard;
   private boolean isRefused;
 
@@ -106,18 +115,12 @@ final class CatalogRestore {
    */
   TokenRestore prepareCluster(RestoreOptions options, RestoreLedger ledger, BackupScan scan) {
     CatalogBackup current = cluster.callCatalog(new ExportCatalog());
-    // An older node would accept such a module, and then exit at every start.
-    int requiredVersion =
-        catalog.streams().stream()
-            .filter(stream -> tenantNames.contains(stream.tenant()))
-            .mapToInt(StreamDefinition::getRequiredClusterVersion)
-            .max()
-            .orElse(ClusterFeature.FIRST_VERSION);
+    int requiredVersion = computeRequiredVersion();
     // A node that supports at most version 2 reports 0.
     if (Math.max(current.clusterVersion(), ClusterFeature.FIRST_VERSION) < requiredVersion) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
-          "the backup's modules need cluster version %d; upgrade every node, and check max-cluster-version"
+          "the backup needs cluster version %d; upgrade every node, and check max-cluster-version"
               .formatted(requiredVersion));
     }
     // The catalog checks this too, but only after a running restore has been discarded below.
@@ -129,18 +132,22 @@ final class CatalogRestore {
                 .formatted(tenant.name()));
       }
     }
-    clusterDefaults = current.defaultQuotas();
     targetCatalog = current;
     mayLackRevocations =
         current.isOfSameCluster(catalog)
             && catalog.clusterVersion() < ClusterFeature.REMEMBERED_REVOCATIONS.getVersion();
     includesSettings = options.tenant() == null && current.tenants().isEmpty();
-    int bindingsVersion = ClusterFeature.CONNECTOR_BINDINGS.getVersion();
-    if (current.clusterVersion() < bindingsVersion && !listBindings(listStreams()).isEmpty()) {
+    // Otherwise the restore's last step would rewrite every tenant, in one transaction.
+    clusterDefaults =
+        includesSettings && isEnabled(ClusterFeature.COMPLETE_RESTORES)
+            ? catalog.defaultQuotas()
+            : current.defaultQuotas();
+    if (current.clusterVersion() < ClusterFeature.AUDIT_LOG.getVersion()
+        && listTokens().stream().anyMatch(saved -> saved.token().stream() != null)) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
-          "the backup's recreated streams and sinks need cluster version %d; upgrade every node, and check max-cluster-version"
-              .formatted(bindingsVersion));
+          "the backup's tokens for one stream need cluster version %d; run 'pawl cluster upgrade'"
+              .formatted(ClusterFeature.AUDIT_LOG.getVersion()));
     }
     if (current.clusterVersion() < ClusterFeature.WEBHOOKS.getVersion()
         && listBindings(listStreams()).stream().anyMatch(WebhookBinding.class::isInstance)) {
@@ -174,14 +181,28 @@ final class CatalogRestore {
   }
 
   /**
-   * Returns whether no output that the cluster has ever had can have the id of a different one in
-   * the backup. Clusters number their outputs alike, so each earlier stream id, even of a removed
-   * stream, must have been restored from the backup's cluster.
+   * A node below version 4 checks neither modules nor items. It would accept those of a later
+   * version, and then misread them or exit. Later nodes refuse what they cannot store.
    */
-  private boolean canKeepOutputIds(List<StreamOrigin> newOrigins) {
+  private int computeRequiredVersion() {
+    int itemVersion = ClusterFeature.SEQUENCE_EPOCHS.getVersion();
+    return listStreams().stream()
+        .mapToInt(StreamDefinition::getRequiredClusterVersion)
+        .reduce(
+            catalog.clusterVersion() >= itemVersion ? itemVersion : ClusterFeature.FIRST_VERSION,
+            Math::max);
+  }
+
+  /** Returns whether the restoring cluster has {@code feature}. */
+  boolean isEnabled(ClusterFeature feature) {
+    return requireNonNull(targetCatalog).clusterVersion() >= feature.getVersion();
+  }
+
+  /** Every earlier stream id counts, even that of a removed stream. */
+  EarlierOutputs classifyEarlierOutputs(List<StreamOrigin> newOrigins) {
     CatalogBackup current = requireNonNull(targetCatalog);
     if (current.clusterVersion() < ClusterFeature.RESTORED_OUTPUT_IDS.getVersion()) {
-      return false;
+      return EarlierOutputs.ANY;
     }
     int earlierIdCount =
         newOrigins.stream().mapToInt(StreamOrigin::firstStreamId).min().orElse(1) - 1;
@@ -190,7 +211,10 @@ final class CatalogRestore {
             .filter(origin -> origin.hashKey0() == catalog.partitioner().hashKey0())
             .mapToInt(origin -> origin.lastStreamId() - origin.firstStreamId() + 1)
             .sum();
-    return current.isOfSameCluster(catalog) || restoredIdCount == earlierIdCount;
+    if (current.isOfSameCluster(catalog) || restoredIdCount == earlierIdCount) {
+      return EarlierOutputs.OF_SAME_CLUSTER;
+    }
+    return isFirstRestore ? EarlierOutputs.OWN : EarlierOutputs.ANY;
   }
 
   private void discardRestore() {
@@ -226,8 +250,7 @@ final class CatalogRestore {
         .toList();
   }
 
-  /** Creates the tenants' objects, and returns the translator of their items. */
-  ItemTranslator createObjects(BackupScan scan, List<StreamOrigin> origins, TokenRestore tokens) {
+  void createObjects(BackupScan scan, TokenRestore tokens) {
     context.progress().startPhase("restoring modules", 0);
     splitList(
             tokens.listTokens(/* isClusterWide= */ false),
@@ -237,10 +260,15 @@ final class CatalogRestore {
     restoreBinaries(streams);
     restoreStreams(streams, scan);
     restoreBindings(streams);
+  }
+
+  /** Returns the translator of the items of the streams that {@link #createObjects} has created. */
+  ItemTranslator createTranslator(
+      BackupScan scan, List<StreamOrigin> origins, OutputIdFilter outputIds) {
     // Every id of the restore has an origin, so the cluster's own hash key is never used.
     Partitioner partitioner = new Partitioner(0, 0, partitionCount, origins);
     Map<Integer, ItemTranslator.Placement> placements = new HashMap<>();
-    for (StreamDefinition stream : streams) {
+    for (StreamDefinition stream : listStreams()) {
       placements.put(
           stream.id(),
           new ItemTranslator.Placement(
@@ -250,7 +278,7 @@ final class CatalogRestore {
                   requireNonNull(ids.streamIds().get(stream.id())),
                   requireNonNull(slicesByStreamId.get(stream.id())))));
     }
-    return new ItemTranslator(scan, ids, placements, listPartitions(), canKeepOutputIds(origins));
+    return new ItemTranslator(scan, ids, placements, listPartitions(), outputIds);
   }
 
   /** Returns the partitions of the restored streams, or one for the totals if there is none. */
@@ -281,6 +309,11 @@ final class CatalogRestore {
         .toList();
   }
 
+  boolean hasPipeline(BackupScan scan) {
+    return scan.listPipelines().stream()
+        .anyMatch(pipeline -> slicesByStreamId.containsKey(pipeline.sendingStreamId()));
+  }
+
   /** Returns whether the cluster has refused this restore, and discarded all that it created. */
   boolean isRefused() {
     return isRefused;
@@ -292,22 +325,36 @@ final class CatalogRestore {
             catalog.defaultQuotas(),
             catalog.clusterSubscriptions(),
             tokens.listTokens(/* isClusterWide= */ true));
-    cluster.callCatalog(new FinishRestore(firstTenantId, includesSettings ? settings : null));
+    callOrDiscard(new FinishRestore(firstTenantId, includesSettings ? settings : null));
   }
 
-  /** Creates the tenants, which nothing else can use yet, and returns their streams' origins. */
-  List<StreamOrigin> createTenants(BackupScan scan) {
+  /** Reserves ids, creates the first tenants, and returns the origins of the streams. */
+  List<StreamOrigin> beginRestore(BackupScan scan) {
     List<Integer> streamIds =
         scan.listStreamIds(tenants.stream().map(SavedTenant::id).collect(Collectors.toSet()));
     List<StreamOrigin> origins = planOrigins(streamIds);
-    RestoreIds reserved =
-        cluster.callCatalog(
-            new BeginRestore(
-                tenants.stream().map(this::applyClusterDefaults).toList(),
-                origins,
-                /* sendsRenewals= */ true,
-                manifest.unusedEpoch()));
+    int firstCount = countFirstTenants();
+    RestoreIds reserved;
+    try {
+      reserved =
+          cluster.callCatalog(
+              new BeginRestore(
+                  tenants.subList(0, firstCount).stream().map(this::applyClusterDefaults).toList(),
+                  origins,
+                  /* sendsRenewals= */ true,
+                  manifest.unusedEpoch(),
+                  tenants.size() - firstCount));
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.TOO_LARGE || isEnabled(ClusterFeature.COMPLETE_RESTORES)) {
+        throw e;
+      }
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "a restore of %d tenants needs cluster version %d; upgrade every node, and run 'pawl cluster upgrade'"
+              .formatted(firstCount, ClusterFeature.COMPLETE_RESTORES.getVersion()));
+    }
     firstTenantId = reserved.firstTenantId();
+    isFirstRestore = reserved.isFirstRestore();
     tenants.forEach(
         tenant -> ids.tenantIds().put(tenant.id(), firstTenantId + ids.tenantIds().size()));
     List<StreamOrigin> movedOrigins = new ArrayList<>();
@@ -321,6 +368,22 @@ final class CatalogRestore {
       ids.streamIds().put(streamId, streamId + distance);
     }
     return movedOrigins;
+  }
+
+  private int countFirstTenants() {
+    return isEnabled(ClusterFeature.COMPLETE_RESTORES)
+        ? Math.min(tenants.size(), MAX_TENANTS_PER_REQUEST)
+        : tenants.size();
+  }
+
+  /** Creates the tenants that {@link #beginRestore} has left. Nothing else can use any yet. */
+  void createLaterTenants() {
+    for (int start = countFirstTenants(); start < tenants.size(); start += MAX_TENANTS_PER_REQUEST) {
+      List<SavedTenant> part =
+          tenants.subList(start, Math.min(start + MAX_TENANTS_PER_REQUEST, tenants.size()));
+      callOrDiscard(
+          new RestoreTenants(firstTenantId, start, part.stream().map(this::applyClusterDefaults).toList()));
+    }
   }
 
   /** Groups ascending stream ids into ranges that share a hash function. */
@@ -464,12 +527,16 @@ final class CatalogRestore {
         mayLackRevocations && !tokens.isEmpty()
             ? tenants.stream().map(SavedTenant::id).toList()
             : List.of();
+    return callOrDiscard(
+        new RestoreObjects(firstTenantId, binaries, streams, tokens, savedTenantIds));
+  }
+
+  private <R extends Record> R callOrDiscard(CatalogRequest<R> request) {
     try {
-      return cluster.callCatalog(
-          new RestoreObjects(firstTenantId, binaries, streams, tokens, savedTenantIds));
+      return cluster.callCatalog(request);
     } catch (PawlException e) {
-      if (e.getCode() == ErrorCode.QUOTA_EXCEEDED) {
-        // Its modules would keep other tenants from deploying.
+      if (REFUSALS.contains(e.getCode())) {
+        // Its modules would keep other tenants from deploying, and its tenants would stop --keep.
         discardRestore();
         isRefused = canDiscard;
       }

@@ -1,5 +1,11 @@
 package dev.pawl.backup;
 
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.ErrorCode;
+import java.util.concurrent.Future;
+import java.util.HashMap;
+import java.util.Map;
 import dev.pawl.protocol.PartitionRequest.BackupPage;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.CutVersion;
@@ -38,22 +44,72 @@ final class ClusterCut implements AutoCloseable {
     stopRenewals = cluster.repeatTask(RENEWAL_INTERVAL, () -> holdCuts(true));
   }
 
-  static ClusterCut take(ClusterAccess cluster, long id) {
+  /**
+   * Gives up once a partition leaves a ping unanswered for {@code pingTimeout}, since all others
+   * forward nothing while this waits.
+   */
+  static ClusterCut take(ClusterAccess cluster, long id, Duration pingTimeout) {
     List<Integer> partitions = cluster.listPartitions();
+    List<CompletableFuture<Pause>> pauseCalls =
+        partitions.stream().map(it -> cluster.call(it, new PauseForwarding(id))).toList();
     List<CutHolder> holders;
     try {
-      List<Pause> pauses = cluster.callPartitions(partitions, new PauseForwarding(id));
+      List<Pause> pauses = awaitWhileResponsive(cluster, pauseCalls, pingTimeout);
       holders =
-          cluster.awaitAll(
+          awaitWhileResponsive(
+              cluster,
               partitions.stream()
-                  .map(
-                      partition ->
-                          cluster.call(partition, new TakeCut(id, pauses.get(partition - 1))))
-                  .toList());
+                  .map(it -> cluster.call(it, new TakeCut(id, pauses.get(it - 1))))
+                  .toList(),
+              pingTimeout);
     } finally {
-      cluster.callPartitions(partitions, new ResumeForwarding(id));
+      // A resumption that overtook its pause would leave that in force.
+      cluster.awaitAll(
+          partitions.stream()
+              .map(
+                  it ->
+                      pauseCalls
+                          .get(it - 1)
+                          .handle((_, _) -> new ResumeForwarding(id))
+                          .thenCompose(request -> cluster.call(it, request)))
+              .toList());
     }
     return new ClusterCut(cluster, id, holders);
+  }
+
+  /** Waits for a call to each partition, however long it takes, until one fails or is silent. */
+  private static <R> List<R> awaitWhileResponsive(
+      ClusterAccess cluster, List<CompletableFuture<R>> calls, Duration pingTimeout) {
+    CompletableFuture<Void> outcome = CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
+    for (CompletableFuture<R> call : calls) {
+      var _ = call.handle((_, error) -> error != null && outcome.completeExceptionally(error));
+    }
+    Map<Integer, CompletableFuture<?>> pingsByPartition = new HashMap<>();
+    Runnable stopPings =
+        cluster.repeatTask(
+            pingTimeout,
+            () -> {
+              for (int partition = 1; partition <= calls.size(); partition++) {
+                CompletableFuture<?> ping = pingsByPartition.get(partition);
+                if (calls.get(partition - 1).isDone()) {
+                  continue;
+                } else if (ping == null || ping.state() == Future.State.SUCCESS) {
+                  pingsByPartition.put(partition, cluster.call(partition, new GetHistoryEpoch()));
+                } else {
+                  outcome.completeExceptionally(
+                      new PawlException(
+                          ErrorCode.UNAVAILABLE,
+                          "partition %d did not answer within %d ms during the cut"
+                              .formatted(partition, pingTimeout.toMillis())));
+                }
+              }
+            });
+    try {
+      cluster.await(outcome);
+    } finally {
+      stopPings.run();
+    }
+    return calls.stream().map(CompletableFuture::resultNow).toList();
   }
 
   /** Returns the partitions that the cluster had when the cut began. */
@@ -67,6 +123,10 @@ final class ClusterCut implements AutoCloseable {
 
   long getRecordedMillis() {
     return holders.stream().mapToLong(CutHolder::recordedMillis).max().orElseThrow();
+  }
+
+  List<Long> listPausePositions() {
+    return holders.stream().map(CutHolder::pausePosition).toList();
   }
 
   @Nullable CutVersion findVersion(int partition) {

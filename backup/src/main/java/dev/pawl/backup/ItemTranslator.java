@@ -1,5 +1,7 @@
 package dev.pawl.backup;
 
+import dev.pawl.protocol.PartitionRequest.Pipeline;
+import dev.pawl.protocol.BackupItem.SavedPipeline;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.BackupItem;
@@ -32,7 +34,7 @@ final class ItemTranslator {
   private final IdMapping ids;
   private final Map<Integer, Placement> placements;
   private final List<Integer> partitions;
-  private final boolean keepsOutputIds;
+  private final OutputIdFilter outputIds;
 
   /** {@code placements} are by the backup's stream ids, and lie within {@code partitions}. */
   ItemTranslator(
@@ -40,8 +42,8 @@ final class ItemTranslator {
       IdMapping ids,
       Map<Integer, Placement> placements,
       List<Integer> partitions,
-      boolean keepsOutputIds) {
-    this.keepsOutputIds = keepsOutputIds;
+      OutputIdFilter outputIds) {
+    this.outputIds = outputIds;
     this.scan = scan;
     this.ids = ids;
     this.placements = placements;
@@ -72,7 +74,9 @@ final class ItemTranslator {
     }
     StreamRouting routing = placement.routing();
     switch (anyItem) {
-      case SavedForwardMark _, SavedTotals _ -> {}
+      case SavedTotals _ -> {}
+      // See translatePipelines.
+      case SavedForwardMark _, SavedPipeline _ -> {}
       case SavedMark item ->
           translateMark(getSavedSlice(placement, sourcePartition), routing, item, sink);
       case SavedInstance item -> {
@@ -103,12 +107,30 @@ final class ItemTranslator {
                   translateModuleId(item),
                   item.key(),
                   item.body(),
-                  keepsOutputIds ? item.outputId() : ""),
+                  outputIds.filterId(item.outputId())),
               routing.getPartition(item.key()));
       case SavedForward item when scan.isApplied(sourcePartition, item) -> {}
       case SavedForward item ->
           sink.accept(translateForward(streamId, item), routing.getPartition(item.senderKey()));
     }
+  }
+
+  /** Passes each pair of restored streams to {@code sink}, for every slice of both. */
+  void translatePipelines(ObjIntConsumer<BackupItem> sink) {
+    for (Pipeline pipeline : scan.listPipelines()) {
+      Placement sender = placements.get(pipeline.sendingStreamId());
+      Placement destination = placements.get(pipeline.destinationStreamId());
+      if (sender != null && destination != null) {
+        addPipeline(sender.routing(), destination.routing(), /* isSender= */ true, sink);
+        addPipeline(destination.routing(), sender.routing(), /* isSender= */ false, sink);
+      }
+    }
+  }
+
+  private static void addPipeline(
+      StreamRouting stream, StreamRouting other, boolean isSender, ObjIntConsumer<BackupItem> sink) {
+    SavedPipeline item = new SavedPipeline(stream.streamId(), other.streamId(), isSender);
+    stream.slices().listPartitions().forEach(partition -> sink.accept(item, partition));
   }
 
   private int translateModuleId(SavedBody item) {

@@ -1,5 +1,6 @@
 package dev.pawl.backup;
 
+import dev.pawl.protocol.StreamDefinition;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.backup.repository.Manifest;
@@ -39,6 +40,8 @@ final class RestoreLedger {
   private final Ledger start;
 
   private final boolean hasOwnLedger;
+  private final List<Long> pausePositions;
+  private final Map<Integer, StreamDefinition> streamsById = new HashMap<>();
   private final Map<String, SavedTenant> tenantsByScope;
   private final Set<Long> tenantHashes;
   private final Set<Integer> buckets;
@@ -65,6 +68,8 @@ final class RestoreLedger {
 
   RestoreLedger(Manifest manifest, List<SavedTenant> tenants) {
     catalog = manifest.catalog();
+    pausePositions = manifest.pausePositions();
+    catalog.streams().forEach(stream -> streamsById.put(stream.id(), stream));
     hasOwnLedger = manifest.ledger() != null;
     start =
         requireNonNullElse(
@@ -101,7 +106,7 @@ final class RestoreLedger {
       switch (entry) {
         case ErasedKey key when tenantHashes.contains(key.tenantHash()) -> {
           hasAnyErasure = true;
-          if (isAfterCut(key, isSameCluster)) {
+          if (isAfterCut(key, isSameCluster) && !(isSameCluster && isInCut(key))) {
             erasedKeys.add(key.digest());
             StreamDigest saved = streamsByNameHash.get(key.stream().nameHash());
             hasNamesakeErasure |= saved != null && !saved.equals(key.stream());
@@ -157,6 +162,19 @@ final class RestoreLedger {
         : key.timeMillis() >= start.timeMillis();
   }
 
+  /**
+   * The catalog may record an erasure long after its partition has committed it, and the key may
+   * have had messages in between. The erasure's last step is in the key's own partition.
+   */
+  private boolean isInCut(ErasedKey key) {
+    StreamDefinition stream = streamsById.get(key.streamId());
+    if (stream == null) {
+      return false;
+    }
+    int partition = catalog.partitioner().getSlices(stream).getPartition(key.digest().firstHash());
+    return partition <= pausePositions.size() && key.isDecidedBy(pausePositions.get(partition - 1));
+  }
+
   /** Returns what an erasure leaves of one of the backup's items, if anything. Thread-safe. */
   @Nullable BackupItem applyErasures(BackupItem anyItem) {
     if (erasedKeys.isEmpty()) {
@@ -196,6 +214,11 @@ final class RestoreLedger {
 
   private boolean isOfOneIntactCatalog() {
     return !hasOtherCluster && !hasLoss;
+  }
+
+  /** Returns how many keys were erased after the cut. */
+  int countErasedKeys() {
+    return erasedKeys.size();
   }
 
   /** Returns whether an erasure may be missing, of tenants that are known to erase keys. */

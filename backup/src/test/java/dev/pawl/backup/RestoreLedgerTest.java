@@ -180,7 +180,7 @@ class RestoreLedgerTest {
   private static ErasedKey createEntry(int key, long version, long timeMillis) {
     KeyDigest digest = KeyDigest.compute(ORIGINAL.partitioner(), STREAM_ID, encodeKey(key));
     return new ErasedKey(
-        TENANT_HASH, digest, version, timeMillis, 0, new Ledger.StreamDigest(0, 0), 0);
+        TENANT_HASH, digest, version, timeMillis, 0, new Ledger.StreamDigest(0, 0), 0, 0);
   }
 
   private static byte[] encodeKey(int key) {
@@ -194,7 +194,7 @@ class RestoreLedgerTest {
   /** Returns the ledger for a backup that was created at 1,000 ms. */
   private static RestoreLedger startRestore(CatalogBackup catalog, @Nullable Ledger ownLedger) {
     return new RestoreLedger(
-        new Manifest(1_000, catalog, List.of(), List.of(), 0, 0, 0, 0, ownLedger), List.of(TENANT));
+        new Manifest(1_000, catalog, List.of(), List.of(), 0, 0, 0, 0, ownLedger, List.of()), List.of(TENANT));
   }
 
   private static CatalogBackup createCatalog(long hashKey, int clusterVersion) {

@@ -1,5 +1,9 @@
 package dev.pawl.cli;
 
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.StateVersions;
+import dev.pawl.sandbox.WasmRuntime;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.backup.Backups;
@@ -218,7 +222,8 @@ final class BackupCommand {
               backups.runRestore(
                   ClusterAccess.of(client),
                   id,
-                  new RestoreOptions(tenant, resetsTime, resumesTokens, acceptsIncompleteLedger));
+                  new RestoreOptions(tenant, resetsTime, resumesTokens, acceptsIncompleteLedger),
+ Restore::readOldestLayout);
         }
         int tenantCount = result.tenantCount();
         printer.printOutcome(
@@ -233,6 +238,21 @@ final class BackupCommand {
       }
     }
 
+    private static @Nullable Integer readOldestLayout(
+        byte[] binary, int executionLevel, byte[] config) {
+      try {
+        StateVersions declared =
+            new WasmRuntime()
+                .load(binary, ExecutionLevel.values()[executionLevel], config)
+                .getStateVersions();
+        return declared == null ? null : declared.oldest();
+      } catch (InvalidModuleException e) {
+        throw new PawlException(
+            ErrorCode.INVALID_MODULE,
+            "the backup lacks a module's layouts, and its binary does not load: " + e.getMessage());
+      }
+    }
+
     private void printRemainingSteps(RestoreResult result) {
       Long endMillis = result.ledgerEndMillis();
       if (endMillis != null) {
@@ -240,6 +260,23 @@ final class BackupCommand {
             .printf(
                 "The ledger ends at %s. Repeat any later erasures and revocations.%n",
                 Instant.ofEpochMilli(endMillis));
+      }
+      if (result.erasedKeyCount() > 0) {
+        getErr()
+            .printf(
+                "Keys erased since the backup: %d. Erase them again once the producers have caught up, since resent messages create them anew.%n",
+                result.erasedKeyCount());
+      }
+      if (result.replacedOutputIdCount() > 0) {
+        getErr()
+            .printf(
+                "Outputs with new ids, since this cluster may have used their old ones: %d.%n",
+                result.replacedOutputIdCount());
+      }
+      if (result.hasUnmarkedPipelines()) {
+        getErr()
+            .println(
+                "warning: below cluster version 6, a restored pipeline is not held after a loss or a refusal until it has forwarded again");
       }
       if (result.suspendedTokenCount() > 0) {
         getErr()

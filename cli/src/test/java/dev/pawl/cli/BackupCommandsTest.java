@@ -79,20 +79,27 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  void outputsGetNewIdsInAClusterThatHasHadItsOwn() throws IOException {
+  void outputsGetNewIdsOnlyIfTheClusterHasUsedTheirs() throws IOException {
     sendCsv(0, 50).assertSuccess();
     run("backup", "create", target).assertSuccess();
+    Map<String, String> savedOutputs = readOutputsById(cluster);
+    String input = writeFile("trial.csv", "id\na\nb\nc\nd\ne\nf\n").toString();
 
-    try (LocalCluster other = startSingleNode(6)) {
+    try (LocalCluster other = startSingleNode(2)) {
       runOn(other, "tenant", "create", "own").assertSuccess();
       runOn(other, "module", "deploy", "own/gps/rule", directory.resolve("appender.wat").toString())
           .assertSuccess();
+      runOn(other, "send", "own/gps", "--file", input, "--key-field=id").assertSuccess();
+      List<String> usedIds = runOn(other, "outputs", "own/gps", "--json").parseColumn("id");
       runOn(other, "tenant", "remove", "own").assertSuccess();
       runOn(other, "backup", "restore", target, "--tenant", tenant).assertSuccess();
 
-      assertThat(readOutputsById(other).keySet())
+      assertThat(usedIds).hasSize(6);
+      savedOutputs.keySet().removeAll(usedIds);
+      assertThat(readOutputsById(other))
           .hasSize(50)
-          .doesNotContainAnyElementsOf(readOutputsById(cluster).keySet());
+          .containsAllEntriesOf(savedOutputs)
+          .doesNotContainKeys(usedIds.toArray(String[]::new));
     }
   }
 

@@ -407,7 +407,7 @@ class BackupRacesTest extends BackupTestBase {
         .hasMessageContaining("cluster version 4");
     // The format version follows the magic and the checksum.
     assertThat(Files.readAllBytes(directory.resolve("target/manifests/" + id))[8 + 64])
-        .isEqualTo((byte) 3);
+        .isEqualTo((byte) 4);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.CatalogRequest.ResumedTokens;
 import dev.pawl.client.internal.admin.AuditAdmin;
 import dev.pawl.client.internal.admin.CatalogCaller;
 import dev.pawl.client.internal.admin.DeadLetterRemoval;
@@ -364,12 +365,18 @@ public final class Admin {
 
   /** Lets a token that a restore has suspended authenticate. Returns false if it was not. */
   public boolean resumeToken(String tokenId) {
-    return catalog.call(new ResumeTokens(null, tokenId)).count() > 0;
+    return catalog.call(new ResumeTokens(null, tokenId, /* acceptsPart= */ false)).count() > 0;
   }
 
   /** Resumes a tenant's suspended tokens or, with a null one, all. Returns their number. */
   public int resumeTokens(@Nullable String tenant) {
-    return catalog.call(new ResumeTokens(tenant, null)).count();
+    int count = 0;
+    ResumedTokens part;
+    do {
+      part = catalog.call(new ResumeTokens(tenant, null, /* acceptsPart= */ true));
+      count += part.count();
+    } while (part.hasMore());
+    return count;
   }
 
   /** Like {@link #deployVersion}, for a caller that does not need to know whether it acted. */

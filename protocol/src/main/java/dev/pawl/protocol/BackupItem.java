@@ -41,9 +41,17 @@ public sealed interface BackupItem {
     }
   }
 
-  /** The last message that was applied from an outbox. It is never restored. */
+  /** The last message that was applied from an outbox. It is restored as a {@link SavedPipeline}. */
   record SavedForwardMark(int streamId, int sendingStreamId, int sendingPartition, long sequence)
       implements BackupItem {}
+
+  /**
+   * Tells a slice of a restored stream that the stream has exchanged forwarded messages with
+   * another, so that holds of timers and checks of losses know the pipeline. No backup has one.
+   *
+   * @param isSender whether {@code streamId} has sent them
+   */
+  record SavedPipeline(int streamId, int otherStreamId, boolean isSender) implements BackupItem {}
 
   record SavedTotals(int streamId, int tenantId, long messageCount, long fuel)
       implements BackupItem {}

@@ -151,13 +151,15 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /**
    * Lets suspended tokens authenticate: the one with {@code tokenId} if that is not null, or else
    * those of {@code tenant}, or else all.
+   *
+   * @param acceptsPart whether the client repeats it while {@link ResumedTokens#hasMore}
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
-  record ResumeTokens(@Nullable String tenant, @Nullable String tokenId)
+  record ResumeTokens(@Nullable String tenant, @Nullable String tokenId, boolean acceptsPart)
       implements CatalogRequest<ResumedTokens>, TenantChange {}
 
   /** {@code count} omits the tokens that were not suspended. */
-  record ResumedTokens(int count) {}
+  record ResumedTokens(int count, boolean hasMore) {}
 
   @Operation(roles = ADMIN, effect = NONE)
   record ListTokens(@Nullable String tenant) implements CatalogRequest<Tokens> {}
@@ -554,7 +556,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /**
    * Adds to the {@link Ledger} an erasure that its partition has committed. Nodes send it.
    *
-   * @param order is higher for each later change of that partition; 0 if it is unknown
+   * @param order is higher for each later change of that partition; 0 if it is unknown. From
+   *     cluster version 6 on, it is that of a {@linkplain Ledger#getOrderOfPosition position}
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record RecordErasure(int streamId, byte[] key, long nonce, long order)
@@ -639,21 +642,44 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    *     false from earlier releases
    * @param unusedEpoch a history epoch above the backup's output ids, from which partitions that
    *     are added later start
+   * @param laterTenantCount how many more tenants follow in {@link RestoreTenants}
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
   record BeginRestore(
       List<CatalogBackup.SavedTenant> tenants,
       List<StreamOrigin> origins,
       boolean sendsRenewals,
-      long unusedEpoch)
+      long unusedEpoch,
+      int laterTenantCount)
       implements CatalogRequest<RestoreIds> {
+    public BeginRestore(
+        List<CatalogBackup.SavedTenant> tenants,
+        List<StreamOrigin> origins,
+        boolean sendsRenewals,
+        long unusedEpoch) {
+      this(tenants, origins, sendsRenewals, unusedEpoch, 0);
+    }
+
     public BeginRestore(List<CatalogBackup.SavedTenant> tenants, List<StreamOrigin> origins) {
       this(tenants, origins, true, 0);
     }
   }
 
-  /** The tenants have consecutive ids. The first identifies the restore in later requests. */
-  record RestoreIds(int firstTenantId, List<Integer> firstStreamIds) {}
+  /**
+   * The tenants have consecutive ids. The first identifies the restore in later requests.
+   *
+   * @param isFirstRestore whether the cluster is known to have finished none
+   */
+  record RestoreIds(int firstTenantId, List<Integer> firstStreamIds, boolean isFirstRestore) {}
+
+  /**
+   * Creates tenants whose ids {@link BeginRestore} has reserved.
+   *
+   * @param firstIndex of {@code tenants}, among all of the restore
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record RestoreTenants(int firstTenantId, int firstIndex, List<CatalogBackup.SavedTenant> tenants)
+      implements CatalogRequest<Done> {}
 
   /**
    * Adds to the tenants of a restore. A stream has a reserved id, and follows its binaries.

@@ -16,6 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param lossIdFloor changes whenever the catalog accepts a loss, which may undo entries
  */
 public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List<Entry> entries) {
+  /** It exceeds every order that consists of a history epoch and a count of changes. */
+  private static final long POSITION_ORDER_FLAG = 1L << 62;
+
+  /** Returns the order of a change that its partition has decided at {@code position}. */
+  public static long getOrderOfPosition(long position) {
+    return POSITION_ORDER_FLAG | position;
+  }
+
   public sealed interface Entry {
     /** Returns what identifies the entry in the catalog, and orders the pages of a copy. */
     String getKey();
@@ -50,6 +58,8 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
    * @param tenantHash from {@link ConnectorBinding#hashName}
    * @param nonce of the erasure's {@link ChangeId}
    * @param order see {@link CatalogRequest.RecordErasure}
+   * @param streamId within which orders compare, since a restore may move the key to another
+   *     partition; 0 before cluster version 6
    */
   public record ErasedKey(
       long tenantHash,
@@ -58,8 +68,14 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
       long timeMillis,
       long nonce,
       StreamDigest stream,
-      long order)
+      long order,
+      int streamId)
       implements Entry {
+    /** Returns whether the key's partition is known to have erased it by {@code position}. */
+    public boolean isDecidedBy(long position) {
+      return order > POSITION_ORDER_FLAG && order <= getOrderOfPosition(position);
+    }
+
     @Override
     public String getKey() {
       return "ledger/erased/" + digest.firstHash() + "/" + digest.secondHash();

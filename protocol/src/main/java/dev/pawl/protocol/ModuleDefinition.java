@@ -161,6 +161,25 @@ public record ModuleDefinition(
           /* isAborted= */ true);
     }
 
+    public Version withOldestLayout(int newOldestLayout, boolean newDeclaresLayout) {
+      return new Version(
+          number,
+          sha256,
+          sizeBytes,
+          deployedAtMillis,
+          layout,
+          executionLevel,
+          imageBytes,
+          restoredNumber,
+          isForced,
+          configSha256,
+          configBytes,
+          expiredCount,
+          newOldestLayout,
+          newDeclaresLayout,
+          loadedBytes);
+    }
+
     /** Returns an unforced version with the same code and layouts. */
     public Version copyAs(int newNumber, long newDeployedAtMillis, int newRestoredNumber) {
       return new Version(

@@ -1193,11 +1193,13 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param unusedEpoch a history epoch above the cut's generations and output ids
    * @param version null from a node before release 0.3.0
+   * @param pausePosition the partition's position at its pause, which precedes every partition's
+   *     cut; 0 from a node before release 0.4.0
    */
   record CutHolder(
-      int nodeId, long unusedEpoch, long recordedMillis, @Nullable CutVersion version) {
+      int nodeId, long unusedEpoch, long recordedMillis, @Nullable CutVersion version, long pausePosition) {
     public CutHolder(int nodeId, long unusedEpoch, long recordedMillis) {
-      this(nodeId, unusedEpoch, recordedMillis, null);
+      this(nodeId, unusedEpoch, recordedMillis, null, 0);
     }
   }
 
@@ -1225,7 +1227,10 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * The time of callbacks skips to at least {@code minTimeMillis}.
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record SkipCounters(long minEpoch, long minTimeMillis) implements PartitionRequest<Done> {}
+  record SkipCounters(long minEpoch, long minTimeMillis) implements PartitionRequest<UnusedSequences> {}
+
+  /** Sequences that no output of the partition has had; none from a node before release 0.4.0. */
+  record UnusedSequences(List<PartitionLoss.Range> ranges) {}
 
   /** Adds items to streams that are being restored, atomically. They have this cluster's ids. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)

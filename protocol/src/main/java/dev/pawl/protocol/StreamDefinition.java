@@ -59,6 +59,20 @@ public record StreamDefinition(
         storedSlices);
   }
 
+  public StreamDefinition withModules(List<ModuleDefinition> newModules) {
+    return new StreamDefinition(
+        id,
+        tenantId,
+        tenant,
+        name,
+        isHeld,
+        newModules,
+        subscriptions,
+        isRestored,
+        isHeldAfterLoss,
+        storedSlices);
+  }
+
   public StreamDefinition withSlices(@Nullable SliceMap slices) {
     return new StreamDefinition(
         id,

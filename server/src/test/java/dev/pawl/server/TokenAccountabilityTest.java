@@ -51,7 +51,7 @@ class TokenAccountabilityTest {
           "SetSourceStart RegisterSink",
           // Steps of a command whose other requests have its entry.
           "ReleaseSourceStart RecordCompletion RestoreObjects RestoreBindings RestoreItems",
-          "SkipCounters ProposeNodeAddress",
+          "RestoreTenants SkipCounters ProposeNodeAddress",
           // A backup changes nothing that lasts, and no catalog precedes InitCluster.
           "PauseForwarding TakeCut ResumeForwarding HoldCut RecordBackup InitCluster",
           // Nodes send these to each other.

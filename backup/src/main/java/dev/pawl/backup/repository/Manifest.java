@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param unusedEpoch a history epoch above the generations and output ids of every partition
  * @param recordedMillis the latest time that a callback may have seen
  * @param ledger as of before the cut; null before cluster version 4, and from earlier releases
+ * @param pausePositions each partition's {@code CutHolder.pausePosition}; none before release 0.4.0
  */
 public record Manifest(
     long createdAtMillis,
@@ -36,14 +37,15 @@ public record Manifest(
     long copiedBytes,
     long unusedEpoch,
     long recordedMillis,
-    @Nullable Ledger ledger) {
+    @Nullable Ledger ledger,
+    List<Long> pausePositions) {
   private static final byte[] MAGIC = "PAWLBACK".getBytes(UTF_8);
 
   /**
    * All formats have one encoding. A release refuses a later format, since it would drop fields, or
-   * could not run the modules. Format 2 needs cluster version 3, and format 3 cluster version 4.
+   * could not run the modules. Formats 2, 3 and 4 need cluster versions 3, 4 and 6.
    */
-  private static final int LATEST_FORMAT_VERSION = 3;
+  private static final int LATEST_FORMAT_VERSION = 4;
 
   private static final int SHA256_LENGTH = 64;
   private static final int VERSION_OFFSET = MAGIC.length + SHA256_LENGTH;
@@ -52,9 +54,25 @@ public record Manifest(
     return IntStream.rangeClosed(1, indexes.size()).boxed().toList();
   }
 
+  public Manifest withCatalog(CatalogBackup newCatalog) {
+    return new Manifest(
+        createdAtMillis,
+        newCatalog,
+        binaries,
+        indexes,
+        sizeBytes,
+        copiedBytes,
+        unusedEpoch,
+        recordedMillis,
+        ledger,
+        pausePositions);
+  }
+
   /** Returns the earliest format whose releases can restore all of the backup. */
   private int getFormatVersion() {
-    if (catalog.clusterVersion() >= ClusterFeature.THIRD_SCRIPT_ENGINE.getVersion()) {
+    if (catalog.clusterVersion() >= ClusterFeature.COMPLETE_RESTORES.getVersion()) {
+      return 4;
+    } else if (catalog.clusterVersion() >= ClusterFeature.THIRD_SCRIPT_ENGINE.getVersion()) {
       return 3;
     }
     return catalog.streams().stream()

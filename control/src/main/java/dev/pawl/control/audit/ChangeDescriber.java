@@ -142,7 +142,7 @@ public final class ChangeDescriber {
       case SetDefaultQuotas it -> inCluster("tenant quota", "").withDetail(format(it.limits()));
       case CreateToken it -> describeNewToken(it, result);
       case RevokeToken it -> describeToken("token revoke", it.tokenId());
-      case ResumeTokens(String tenant, String tokenId) ->
+      case ResumeTokens(String tenant, String tokenId, _) ->
           tokenId == null
               ? inTenant("token resume", tenant)
               : describeToken("token resume", tokenId);
@@ -182,7 +182,7 @@ public final class ChangeDescriber {
           inCluster(
                   "backup restore",
                   it.tenants().stream().map(tenant -> tenant.name()).collect(joining(" ")))
-              .withDetail("begun, tenant count " + it.tenants().size());
+              .withDetail("begun, tenant count " + (it.tenants().size() + it.laterTenantCount()));
       case FinishRestore _ -> inCluster("backup restore", "").withDetail("finished");
       case DiscardRestore _ -> inCluster("backup restore", "").withDetail("discarded");
       case ProceedWithout it ->

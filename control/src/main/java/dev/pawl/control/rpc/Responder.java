@@ -1,5 +1,6 @@
 package dev.pawl.control.rpc;
 
+import org.jspecify.annotations.Nullable;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
@@ -49,6 +50,11 @@ public record Responder(ClientSession session, long requestId, int groupId) {
     @Override
     public Principal getPrincipal() {
       return delegate.getPrincipal();
+    }
+
+    @Override
+    public @Nullable String findTokenId() {
+      return delegate.findTokenId();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.pawl.control.service;
 
+import org.jspecify.annotations.Nullable;
+import dev.pawl.protocol.CatalogRequest.RestoreTenants;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.ConnectorBindings;
 import dev.pawl.control.catalog.Row.BackupRow;
@@ -52,12 +54,31 @@ final class BackupCommands {
   static final String MISSING_BINARY_MESSAGE =
       "a module that the restore shares was removed; run it again";
 
+  /** Keeps one request from using up the ids. No node has the memory for so many tenants. */
+  private static final int MAX_LATER_TENANT_COUNT = 1 << 24;
+
   private final Transaction transaction;
   private final Catalog catalog;
+  private final @Nullable String callerTokenId;
 
+  /** Acts for {@code operator-token}. */
   BackupCommands(Transaction transaction) {
+    this(transaction, null);
+  }
+
+  BackupCommands(Transaction transaction, @Nullable String callerTokenId) {
     this.transaction = transaction;
+    this.callerTokenId = callerTokenId;
     catalog = transaction.getCatalog();
+  }
+
+  /**
+   * Returns whether a command may back up or restore. It decodes and encodes the catalog and the
+   * items, and so drops every field that it does not know. Before version 4, none reports its own.
+   */
+  static boolean acceptsCommand(Catalog catalog, int clientMaxVersion) {
+    return !catalog.isEnabled(ClusterFeature.DECLARED_LAYOUTS)
+        || clientMaxVersion >= catalog.getCluster().clusterVersion();
   }
 
   /** Leaves out the tenants of an unfinished restore. */
@@ -105,20 +126,17 @@ final class BackupCommands {
     int firstTenantId = catalog.getCounters().lastObjectId() + 1;
     int lastTenantId = firstTenantId - 1;
     for (SavedTenant tenant : request.tenants()) {
-      Checks.requireName("tenant", tenant.name());
-      if (transaction.getCatalog().findTenant(tenant.name()) != null) {
-        throw new PawlException(
-            ErrorCode.ALREADY_EXISTS,
-            "tenant %s exists; a restore needs a cluster that lacks its tenants"
-                .formatted(tenant.name()));
-      }
-      // The backup may lack a stream that had one of these names, which is then lost.
-      for (UsedName name : catalog.getConnectorBindings().listNames(tenant.name())) {
-        transaction.put(new ConnectorRow(name.withoutRemoval()));
-      }
       lastTenantId = transaction.allocateObjectId();
-      transaction.put(
-          new TenantRow(lastTenantId, tenant.name(), tenant.quotas(), tenant.pinnedKinds(), null));
+      restoreTenant(lastTenantId, tenant);
+    }
+    if (request.laterTenantCount() < 0 || request.laterTenantCount() > MAX_LATER_TENANT_COUNT) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "laterTenantCount is %d, but must be from 0 to %d"
+              .formatted(request.laterTenantCount(), MAX_LATER_TENANT_COUNT));
+    }
+    for (int index = 0; index < request.laterTenantCount(); index++) {
+      lastTenantId = transaction.allocateObjectId();
     }
     RestoresRow restores = catalog.getRestores();
     List<StreamOrigin> origins = new ArrayList<>(listUsedOrigins(transaction.getCatalog()));
@@ -139,7 +157,38 @@ final class BackupCommands {
             false,
             request.sendsRenewals(),
             Math.max(restores.unusedEpoch(), request.unusedEpoch())));
-    return new RestoreIds(firstTenantId, firstStreamIds);
+    return new RestoreIds(firstTenantId, firstStreamIds, restores.epoch() == 0);
+  }
+
+  Done restoreTenants(RestoreTenants request) {
+    requireFeature(ClusterFeature.COMPLETE_RESTORES);
+    requireUndiscardedRestore(request.firstTenantId());
+    int tenantId = request.firstTenantId() + request.firstIndex();
+    for (SavedTenant tenant : request.tenants()) {
+      if (!catalog.getRestores().isRestoringTenant(tenantId)
+          || catalog.findTenant(tenantId) != null) {
+        throw new PawlException(
+            ErrorCode.INVALID_ARGUMENT, "tenant id " + tenantId + " is not reserved and unused");
+      }
+      restoreTenant(tenantId++, tenant);
+    }
+    return new Done();
+  }
+
+  private void restoreTenant(int tenantId, SavedTenant tenant) {
+    Checks.requireName("tenant", tenant.name());
+    if (transaction.getCatalog().findTenant(tenant.name()) != null) {
+      throw new PawlException(
+          ErrorCode.ALREADY_EXISTS,
+          "tenant %s exists; a restore needs a cluster that lacks its tenants"
+              .formatted(tenant.name()));
+    }
+    // The backup may lack a stream that had one of these names, which is then lost.
+    for (UsedName name : catalog.getConnectorBindings().listNames(tenant.name())) {
+      transaction.put(new ConnectorRow(name.withoutRemoval()));
+    }
+    transaction.put(
+        new TenantRow(tenantId, tenant.name(), tenant.quotas(), tenant.pinnedKinds(), null));
   }
 
   DiscardProgress discardRestore() {
@@ -238,6 +287,9 @@ final class BackupCommands {
     int tenantId = tenant == null ? Principal.ALL_TENANTS : getRestoringTenant(tenant).id();
     if (transaction.getCatalog().findToken(saved.token().id()) == null
         && !Revocations.isRevoked(catalog, saved.token(), savedTenantIds)) {
+      if (!saved.token().isSuspended()) {
+        TenantCommands.requireNoLaterExpiry(catalog, saved.token(), callerTokenId);
+      }
       transaction.put(new TokenRow(saved.token(), tenantId, saved.secretSha256()));
     }
   }
@@ -328,12 +380,18 @@ final class BackupCommands {
     }
   }
 
-  private void requireCurrentRestore(int firstTenantId) {
+  private void requireUndiscardedRestore(int firstTenantId) {
     RestoresRow restores = catalog.getRestores();
     if (!restores.isRestoringTenant(firstTenantId) || restores.isPartlyDiscarded()) {
       throw new PawlException(
           ErrorCode.NOT_FOUND, "the restore was discarded, after a silence or by a later one");
-    } else if (UnfinishedRestore.listTenants(catalog).size()
+    }
+  }
+
+  private void requireCurrentRestore(int firstTenantId) {
+    requireUndiscardedRestore(firstTenantId);
+    RestoresRow restores = catalog.getRestores();
+    if (UnfinishedRestore.listTenants(catalog).size()
         <= restores.lastTenantId() - firstTenantId) {
       throw new PawlException(ErrorCode.NOT_FOUND, "a tenant was removed during the restore");
     }

@@ -1,5 +1,10 @@
 package dev.pawl.control.service;
 
+import org.jspecify.annotations.Nullable;
+import dev.pawl.sandbox.api.StateVersions;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.control.validation.ModuleValidator;
 import dev.pawl.control.blob.BlobStager;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
@@ -57,6 +62,75 @@ final class BinaryRequests {
                 attempt,
                 failure,
                 "the module's code was lost with every node that had it; deploy it with its configuration"));
+  }
+
+  /**
+   * Refuses a conversion of the states of a version whose declared layout a leader of release 0.2.0
+   * has ignored. They have the declared form under another number, and would convert again.
+   */
+  void checkIgnoredLayout(
+      Attempt attempt, ValidModule valid, ModuleValidator validator, Runnable onAccepted) {
+    Version current = findConvertedVersion(attempt, valid);
+    if (current == null || !current.isLayoutInferred()) {
+      onAccepted.run();
+      return;
+    }
+    Consumer<Boolean> decide =
+        mayDiffer -> {
+          if (!mayDiffer) {
+            onAccepted.run();
+            return;
+          }
+          String message =
+              "release 0.2.0 has ignored the state_version of version %d and given it layout %d, so on_upgrade would convert its states again; deploy a binary that declares state_version %d and exports no on_upgrade, and number later layouts from there"
+                  .formatted(current.number(), current.layout(), current.layout());
+          changes.execute(
+              attempt,
+              _ -> {
+                throw new PawlException(ErrorCode.INVALID_ARGUMENT, message);
+              });
+        };
+    // The deploy may be what replaces a lost binary.
+    Consumer<Failure> onUnread =
+        failure -> {
+          if (failure.code() == ErrorCode.NOT_FOUND) {
+            onAccepted.run();
+          } else {
+            failUnlessDecided(attempt, failure);
+          }
+        };
+    stager.read(
+        current.sha256(),
+        binary -> {
+          if (!StateVersions.isDeclaredIn(binary)) {
+            onAccepted.run();
+            return;
+          }
+          readUnlessEmpty(
+              current.configSha256(),
+              config ->
+                  validator.checkLayout(
+                      attempt.responder().getPrincipal().tenantId(),
+                      new Source(binary, valid.source().level(), config),
+                      current.layout(),
+                      decide),
+              onUnread);
+        },
+        onUnread);
+  }
+
+  /** Returns the current version, if {@code attempt} deploys a declared conversion over it. */
+  private @Nullable Version findConvertedVersion(Attempt attempt, ValidModule valid) {
+    if (!(attempt.request() instanceof DeployModule deploy)
+        || deploy.resetState()
+        || !valid.code().exportsUpgrade()
+        || valid.code().stateVersions() == null) {
+      return null;
+    }
+    StreamDefinition stream = writer.getCatalog().findStream(deploy.tenant(), deploy.stream());
+    ModuleDefinition module =
+        stream == null ? null : StaleTargetCheck.findModule(stream, deploy.module());
+    return module == null ? null : module.getCurrentVersion();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.pawl.control.service;
 
+import dev.pawl.protocol.CatalogRequest.RestoreTenants;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.audit.AuditCommands;
@@ -194,6 +195,15 @@ public final class CatalogService {
     } else if (request instanceof RecordChange && !responder.isFromPeer()) {
       responder.fail(ErrorCode.PERMISSION_DENIED, "only a node may write to the audit log");
       return;
+    } else if (request instanceof ExportCatalog
+        && !BackupCommands.acceptsCommand(
+            writer.getCatalog(), responder.session().getMaxClusterVersion())) {
+      // Every backup and every restore starts with this request. The code ends 'backup --follow'.
+      responder.fail(
+          ErrorCode.PERMISSION_DENIED,
+          "this release's 'pawl backup' would drop data of cluster version %d; upgrade it to the nodes' release"
+              .formatted(writer.getCatalog().getCluster().clusterVersion()));
+      return;
     } else if (request.getOperation().effect() == Operation.Effect.IDEMPOTENT) {
       onIdempotentRequest(responder, request);
       return;
@@ -299,6 +309,10 @@ public final class CatalogService {
         restoreAdmission.onRestoreBegun();
         changes.execute(attempt, command);
       }
+      case RestoreTenants _ -> {
+        unfinishedRestore.onRequest();
+        changes.execute(attempt, command);
+      }
       case RemoveStream remove when remove.checksForwarded() && wouldChange(command) ->
           removals.removeStream(attempt, remove, command);
       case DeleteSubscription delete when delete.checksUnread() && wouldChange(command) ->
@@ -316,7 +330,7 @@ public final class CatalogService {
     TenantCommands tenants = new TenantCommands(transaction, principal);
     ModuleCommands modules = new ModuleCommands(transaction, principal);
     NodeCommands nodes = new NodeCommands(transaction);
-    BackupCommands backups = new BackupCommands(transaction);
+    BackupCommands backups = new BackupCommands(transaction, caller.session().findTokenId());
     return switch (request) {
       case BeginCatalogChange begin -> issueChangeId(transaction.getCatalog(), principal, begin);
       case CreateTenant(String tenant) -> tenants.createTenant(tenant);
@@ -330,7 +344,7 @@ public final class CatalogService {
       case CreateToken create ->
           tenants.createToken(create, caller.session().findTokenId(), clock.getEpochMillis());
       case RevokeToken(String tokenId) -> tenants.revokeToken(tokenId);
-      case ResumeTokens resume -> tenants.resumeTokens(resume);
+      case ResumeTokens resume -> tenants.resumeTokens(resume, caller.session().findTokenId());
       case ListTokens list -> tenants.listTokens(list.tenant());
       case DeployModule _, SetModuleConfig _, GetModuleConfig _, GetBinary _, UpgradeCluster _ ->
           throw new IllegalArgumentException(request.getClass() + " takes more than one step");
@@ -378,6 +392,7 @@ public final class CatalogService {
           new LedgerCommands(transaction).readLedger(pageToken, clock.getEpochMillis());
       case FindBlobUses(List<String> hashes) -> stager.findUses(transaction.getCatalog(), hashes);
       case BeginRestore begin -> backups.beginRestore(begin);
+      case RestoreTenants restore -> backups.restoreTenants(restore);
       case RestoreObjects restore -> backups.restoreObjects(restore);
       case RestoreBindings restore -> backups.restoreBindings(restore);
       case DiscardRestore _ -> backups.discardRestore();
@@ -461,11 +476,16 @@ public final class CatalogService {
                 source,
                 attempt.responder(),
                 (valid, observed) ->
+                    binaries.checkIgnoredLayout(
+                        attempt.withResponder(observed),
+                        valid,
+                        validator,
+                        () ->
                     stageModule(
                         attempt.withResponder(observed),
                         target,
                         valid,
-                        clock.getMonotonicNanos() - startNanos),
+                        clock.getMonotonicNanos() - startNanos)),
                 // It is decided like any change, since the tenant or this leadership may have
                 // ended.
                 (failure, observed) ->

@@ -55,13 +55,16 @@ final class LedgerCommands {
             nowMillis,
             request.nonce(),
             Ledger.StreamDigest.compute(catalog.getPartitioner(), stream),
-            request.order());
+            request.order(),
+            catalog.isEnabled(ClusterFeature.ERASURE_POSITIONS) ? stream.id() : 0);
     // A late repeat, of this erasure or of an earlier one, must not erase what later backups have
     // of the key's later messages.
     boolean isRepeat =
         catalog.findLedgerEntry(erased.getKey()) instanceof ErasedKey earlier
             && (earlier.nonce() == request.nonce()
-                || (request.order() > 0 && request.order() < earlier.order()));
+                || (request.order() > 0
+                    && request.order() < earlier.order()
+                    && isOfSamePartition(earlier, stream)));
     if (!isRepeat && catalog.isEnabled(ClusterFeature.RESTORE_LEDGER)) {
       transaction.put(new LedgerRow(erased));
       while (transaction.getCatalog().getLedgerRows().size() > MAX_ROW_COUNT) {
@@ -69,6 +72,11 @@ final class LedgerCommands {
       }
     }
     return new Done();
+  }
+
+  /** A key keeps its digest in a restore, but not its stream's id, and maybe not its partition. */
+  private static boolean isOfSamePartition(ErasedKey earlier, StreamDefinition stream) {
+    return earlier.streamId() == 0 ? !stream.isRestored() : earlier.streamId() == stream.id();
   }
 
   /** Evicts the oldest keys of the tenants that have the most, so none displaces a smaller one. */

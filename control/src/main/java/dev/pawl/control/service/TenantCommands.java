@@ -1,5 +1,6 @@
 package dev.pawl.control.service;
 
+import java.time.Instant;
 import dev.pawl.control.audit.AuditCommands;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.PartitionSet;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests for tenants and their tokens. */
 final class TenantCommands {
   private static final int MAX_TOKENS_PER_TENANT = 1_000;
+  private static final int MAX_RESUMED_TOKENS_PER_PART = 8_192;
   private static final Duration MAX_TOKEN_LIFETIME = Duration.ofDays(36_500);
 
   private final Transaction transaction;
@@ -145,8 +147,12 @@ final class TenantCommands {
     }
     transaction.put(new DefaultQuotasRow(defaults));
     for (TenantRow tenant : catalog.getTenants()) {
+      // A restore names every pinned kind, and gives its tenants the defaults that it will set.
       List<Quotas.Kind> pinnedKinds =
-          tenant.quotas().listPinnedKinds(tenant.pinnedKinds(), previous);
+          catalog.getRestores().isRestoringTenant(tenant.id())
+                  && catalog.isEnabled(ClusterFeature.COMPLETE_RESTORES)
+              ? tenant.pinnedKinds()
+              : tenant.quotas().listPinnedKinds(tenant.pinnedKinds(), previous);
       Quotas quotas = tenant.quotas().withDefaults(defaults, pinnedKinds);
       TenantRow changed =
           new TenantRow(tenant.id(), tenant.name(), quotas, pinnedKinds, tenant.formerPartitions());
@@ -238,6 +244,22 @@ final class TenantCommands {
     }
   }
 
+  /** Like {@link #requireWithinLifetime}, for a token that a restore or a resumption enables. */
+  static void requireNoLaterExpiry(Catalog catalog, Token token, @Nullable String callerId) {
+    if (callerId == null) {
+      return;
+    }
+    TokenRow caller = catalog.findToken(callerId);
+    if (caller == null) {
+      throw new PawlException(ErrorCode.UNAUTHENTICATED, "the token was revoked");
+    } else if (getExpiryMillis(token) > getExpiryMillis(caller.token())) {
+      throw new PawlException(
+          ErrorCode.PERMISSION_DENIED,
+          "this token expires at %s, so it cannot restore or resume token %s, which would outlive it; use one that does not expire"
+              .formatted(Instant.ofEpochMilli(getExpiryMillis(caller.token())), token.id()));
+    }
+  }
+
   private static long getExpiryMillis(Token token) {
     return Objects.requireNonNullElse(token.expiresAtMillis(), Long.MAX_VALUE);
   }
@@ -264,7 +286,7 @@ final class TenantCommands {
   }
 
   /** Leaves out the tokens of an unfinished restore. */
-  ResumedTokens resumeTokens(ResumeTokens request) {
+  ResumedTokens resumeTokens(ResumeTokens request, @Nullable String callerId) {
     String tokenId = request.tokenId();
     List<TokenRow> suspended =
         (tokenId == null ? selectTokens(request.tenant()) : List.of(getToken(tokenId)))
@@ -272,11 +294,16 @@ final class TenantCommands {
                 .filter(row -> row.token().isSuspended())
                 .filter(row -> !catalog.getRestores().isRestoringTenant(row.tenantId()))
                 .toList();
-    for (TokenRow row : suspended) {
+    suspended.forEach(row -> requireNoLaterExpiry(catalog, row.token(), callerId));
+    int count =
+        request.acceptsPart()
+            ? Math.min(suspended.size(), MAX_RESUMED_TOKENS_PER_PART)
+            : suspended.size();
+    for (TokenRow row : suspended.subList(0, count)) {
       transaction.put(
           new TokenRow(row.token().withSuspension(false), row.tenantId(), row.secretSha256()));
     }
-    return new ResumedTokens(suspended.size());
+    return new ResumedTokens(count, count < suspended.size());
   }
 
   private TokenRow getToken(String tokenId) {

@@ -1,5 +1,6 @@
 package dev.pawl.control.validation;
 
+import dev.pawl.sandbox.api.StateVersions;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.Responder;
@@ -200,6 +201,26 @@ public final class ModuleValidator {
           long sizeBytes = source.getSizeBytes() + measureLoadedBytes(source);
           loopExecutor.execute(() -> onMeasured.accept(sizeBytes));
         });
+  }
+
+  /** Tells {@code onChecked}, on the loop, whether {@code source} may declare another layout. */
+  public void checkLayout(int tenantId, Source source, int layout, Consumer<Boolean> onChecked) {
+    backgroundExecutor.execute(
+        tenantId,
+        () -> {
+          boolean mayDiffer = mayDeclareOtherLayout(source, layout);
+          loopExecutor.execute(() -> onChecked.accept(mayDiffer));
+        });
+  }
+
+  private boolean mayDeclareOtherLayout(Source source, int layout) {
+    try {
+      StateVersions declared =
+          runtime.load(source.wasm(), source.level(), source.config()).getStateVersions();
+      return declared != null && declared.current() != layout;
+    } catch (InvalidModuleException _) {
+      return true;
+    }
   }
 
   private long measureLoadedBytes(Source source) {

@@ -1,5 +1,7 @@
 package dev.pawl.engine.backup;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -47,8 +49,22 @@ final class BackupReader {
   private static final int SCAN_BYTES = 64 << 10;
   private static final int ITEM_OVERHEAD_BYTES = 32;
   private static final List<Table> TABLES =
-      List.of(
-          Table.MARKS, Table.TOTALS, Table.INSTANCES, Table.RETAINED_INDEX, Table.OUTBOX_MESSAGES);
+      Stream.of(Table.values())
+          .filter(table -> getTreatment(table) == Treatment.SCANNED)
+          .sorted(Comparator.comparing(table -> table == Table.OUTBOX_MESSAGES))
+          .toList();
+
+  /** What a backup keeps of a table. */
+  private enum Treatment {
+    /** Each row gives items. */
+    SCANNED,
+    /** Its content is part of the items of a scanned table. */
+    INCLUDED,
+    /** A restore computes it from the items. */
+    DERIVED,
+    /** The manual lists it as not kept, or it has no meaning in another partition. */
+    DROPPED
+  }
 
   /** The sequences up to which a stream's rows only wait to be deleted. */
   private record Released(long outputSequence, long deadLetterSequence) {}
@@ -80,6 +96,18 @@ final class BackupReader {
           new Released(
               stream.getLastReleasedSequence(false), stream.getLastReleasedSequence(true)));
     }
+  }
+
+  /** It has no default, so that a new table cannot be left out of backups by mistake. */
+  private static Treatment getTreatment(Table table) {
+    return switch (table) {
+      case MARKS, TOTALS, INSTANCES, RETAINED_INDEX, OUTBOX_MESSAGES -> Treatment.SCANNED;
+      case SOURCE_GAPS, LOGGED_STATES, PAGES, RETAINED_BODIES, STREAM_DEAD_LETTERS, ERASURES ->
+          Treatment.INCLUDED;
+      case STREAMS, VERSION_COUNTS, VERSION_LAYOUTS, WAKEUPS, OUTBOX_QUEUES, STREAM_OUTPUTS ->
+          Treatment.DERIVED;
+      case HEADER, CHANGES, SOURCE_NAMES, ROLLOUT_TOTALS -> Treatment.DROPPED;
+    };
   }
 
   /** Reads the page that follows {@code pageToken}, which is empty for the first. */

@@ -43,6 +43,7 @@ final class BackupRequests {
   private Phase phase = Phase.NONE;
   private long backupId;
   private Pause pause = new Pause(0);
+  private long pausePosition;
   private long pauseDeadlineNanos;
 
   BackupRequests(
@@ -69,6 +70,7 @@ final class BackupRequests {
       forwarder.setPaused(true);
       log.propose();
       pause = new Pause(replica.getAppliedIndex());
+      pausePosition = state.getPosition();
     }
     call.replyAfterConfirmation(pause);
   }
@@ -99,7 +101,8 @@ final class BackupRequests {
             replica.getLeaderId(),
             state.getUnusedEpoch(),
             state.getTimeMillis(),
-            cut.findVersion());
+            cut.findVersion(),
+            pausePosition);
     callsAwaitingCut.forEach(call -> call.replyAfterCommit(holder));
     callsAwaitingCut.clear();
   }

@@ -1,5 +1,8 @@
 package dev.pawl.engine.backup;
 
+import dev.pawl.protocol.PartitionRequest.UnusedSequences;
+import dev.pawl.engine.state.sources.OutboxIds;
+import dev.pawl.protocol.BackupItem.SavedPipeline;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
@@ -91,7 +94,10 @@ final class RestoreRequests {
     long epoch = HistoryEpochs.getEpochOfTime(clock.getEpochMillis());
     log.advanceTime(minTimeMillis);
     log.append(RecordType.START_TERM, 0, 0, 0, Math.max(minEpoch, epoch));
-    call.replyAfterCommit(new Done());
+    // After an accepted loss, lost outputs may have had the skipped sequences.
+    call.replyAfterCommit(
+        new UnusedSequences(
+            replica.getHistoryEpoch() == 0 ? state.getLostSequences().listAbove(0) : List.of()));
   }
 
   void restoreItems(Call call, List<BackupItem> items) {
@@ -161,6 +167,11 @@ final class RestoreRequests {
                   && slices.hasPartition(partitionId)
                   && item.gaps().size() <= (hasEpochs ? Limits.MAX_GAPS_PER_SOURCE : 0);
           case SavedForwardMark _ -> false;
+          case SavedPipeline item ->
+              slices.hasPartition(partitionId)
+                  && item.otherStreamId() > 0
+                  && directory.getDefinitions().isRestoring(item.otherStreamId())
+                  && directory.getDefinitions().isEnabled(ClusterFeature.COMPLETE_RESTORES);
           case SavedTotals item -> item.streamId() > 0 && item.tenantId() > 0;
           case SavedInstance item -> isOwnKey(item, item.key()) && isValidInstance(item);
           case SavedSequences item ->
@@ -228,6 +239,7 @@ final class RestoreRequests {
     ActiveStream stream = directory.get(anyItem.streamId());
     switch (anyItem) {
       case SavedMark item -> mergeMark(stream, item);
+      case SavedPipeline item -> appendPipeline(stream, item);
       case SavedInstance item -> appendInstance(stream, item);
       case SavedSequences item when Instances.exists(getLoadedRow(findSequenceRow(item))) -> {}
       case SavedSequences(int streamId, byte[] digest, byte[] ranges, boolean isErased)
@@ -280,6 +292,17 @@ final class RestoreRequests {
           item.sourceId(),
           ProducerSequences.FILTER_EPOCH);
     }
+  }
+
+  private void appendPipeline(ActiveStream stream, SavedPipeline item) {
+    log.appendToOpenEntry(
+        RecordType.FORWARD_MARK,
+        stream.tenant().getId(),
+        stream.id(),
+        item.isSender()
+            ? OutboxIds.getReceiptId(item.otherStreamId(), OutboxIds.ANY_PARTITION)
+            : OutboxIds.getOutboxId(item.otherStreamId(), OutboxIds.ANY_PARTITION),
+        OutboxIds.RESTORED_POSITION);
   }
 
   private void appendInstance(ActiveStream stream, SavedInstance item) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The first results of a partition's latest administrative changes.
  *
  * <pre>
- * row: | count of all changes | oldest first: nonce u64, result length, result |
+ * row:    | count of all changes | oldest first: nonce u64, result length, result |
+ * result: | a failure | or | 0 u8 | position of a success | or nothing, before cluster version 6
  * </pre>
  */
 public final class ChangeResults implements RowKind {
@@ -44,6 +45,30 @@ public final class ChangeResults implements RowKind {
   /** Returns the effects of the change's {@code DECIDE_CHANGE} record, if it is remembered. */
   public byte @Nullable [] findResult(ChangeId changeId) {
     return resultsByNonce.get(changeId.nonce());
+  }
+
+  /** No encoded failure starts with 0, which is the number of no field. */
+  static byte[] encodeSuccess(long position) {
+    return new WireWriter().writeByte(0).writeVarint(position).toByteArray();
+  }
+
+  static boolean isSuccess(byte[] result) {
+    return result.length == 0 || result[0] == 0;
+  }
+
+  /** Returns the position at which the change has succeeded, or 0 if that is unknown. */
+  long getSuccessPosition(long nonce) {
+    byte[] result = resultsByNonce.get(nonce);
+    if (result == null || result.length == 0 || !isSuccess(result)) {
+      return 0;
+    }
+    WireReader reader = new WireReader(result);
+    reader.readByte();
+    return reader.readVarint();
+  }
+
+  private static int computeCostBytes(byte[] result) {
+    return OVERHEAD_BYTES + (isSuccess(result) ? 0 : result.length);
   }
 
   /**
@@ -70,7 +95,7 @@ public final class ChangeResults implements RowKind {
     decidedCount++;
     isDirty = true;
     while (sizeBytes > MAX_COUNT * OVERHEAD_BYTES) {
-      sizeBytes -= OVERHEAD_BYTES + resultsByNonce.sequencedValues().removeFirst().length;
+      sizeBytes -= computeCostBytes(resultsByNonce.sequencedValues().removeFirst());
     }
   }
 
@@ -124,7 +149,7 @@ public final class ChangeResults implements RowKind {
     byte[] result = removeTrapReason(stored);
     isDirty |= result.length != stored.length;
     resultsByNonce.put(nonce, result);
-    sizeBytes += OVERHEAD_BYTES + result.length;
+    sizeBytes += computeCostBytes(result);
   }
 
   /**
@@ -132,7 +157,7 @@ public final class ChangeResults implements RowKind {
    * That may quote a key or a payload, and no erasure would find it here.
    */
   private static byte[] removeTrapReason(byte[] result) {
-    if (result.length == 0) {
+    if (isSuccess(result)) {
       return result;
     }
     Failure failure = RecordCodec.decode(Failure.class, result);

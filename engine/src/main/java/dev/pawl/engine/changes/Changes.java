@@ -7,7 +7,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.frames.RecordCodec;
 import dev.pawl.protocol.values.ChangeId;
-import dev.pawl.protocol.wire.Bytes;
+import java.util.function.Supplier;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -27,9 +27,12 @@ final class Changes {
   private final LeaderLog log;
   private final RandomGenerator random;
   private final ChangeResults results;
+  private final Supplier<byte[]> successEncoder;
   private final Set<Long> runningNonces = new HashSet<>();
 
-  Changes(LeaderLog log, RandomGenerator random, ChangeResults results) {
+  Changes(
+      LeaderLog log, RandomGenerator random, ChangeResults results, Supplier<byte[]> successEncoder) {
+    this.successEncoder = successEncoder;
     this.log = log;
     this.random = random;
     this.results = results;
@@ -42,7 +45,7 @@ final class Changes {
   /** Returns whether {@code call} is the attempt that runs the change, or else answers it. */
   boolean tryStart(Call call, ChangeId changeId) {
     byte[] result = results.findResult(changeId);
-    if (result != null && result.length == 0) {
+    if (result != null && ChangeResults.isSuccess(result)) {
       call.replyAfterCommit(new Done());
     } else if (result != null) {
       call.fail(RecordCodec.decode(Failure.class, result).asFinal());
@@ -65,7 +68,7 @@ final class Changes {
             || failure.code() == ErrorCode.OUTCOME_UNKNOWN)) {
       return false;
     }
-    byte[] result = failure == null ? Bytes.EMPTY : encodeFailure(failure);
+    byte[] result = failure == null ? successEncoder.get() : encodeFailure(failure);
     log.appendChangeResult(changeId.nonce(), result);
     return true;
   }

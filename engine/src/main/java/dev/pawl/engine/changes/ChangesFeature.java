@@ -1,5 +1,8 @@
 package dev.pawl.engine.changes;
 
+import dev.pawl.protocol.wire.Bytes;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.Ledger;
 import dev.pawl.engine.feature.Feature;
 import dev.pawl.engine.feature.LeaderScope;
 import dev.pawl.engine.feature.ReplicaScope;
@@ -28,8 +31,12 @@ public final class ChangesFeature implements Feature {
     scope.hooks().changeOrder = this::getChangeOrder;
   }
 
-  /** An accepted loss may lower the count of decided changes. */
+  /** An accepted loss may lower the count of decided changes, but not the position. */
   private long getChangeOrder(long nonce) {
+    long position = results.getSuccessPosition(nonce);
+    if (position != 0) {
+      return Ledger.getOrderOfPosition(position);
+    }
     long number = results.getDecisionNumber(nonce);
     return number == 0 ? 0 : (replica.getHistoryEpoch() << Integer.SIZE) + number;
   }
@@ -37,7 +44,10 @@ public final class ChangesFeature implements Feature {
   @Override
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();
-    Changes changes = new Changes(term.log(), loop.random(), results);
+    Changes changes = new Changes(term.log(), loop.random(), results,
+        () -> loop.directory().getDefinitions().isEnabled(ClusterFeature.ERASURE_POSITIONS)
+            ? ChangeResults.encodeSuccess(term.state().getPosition())
+            : Bytes.EMPTY);
     RequestRouter requests = term.requests();
     requests.setChangeFilter(changes::tryStart);
     requests.add(

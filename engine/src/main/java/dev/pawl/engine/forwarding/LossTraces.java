@@ -1,5 +1,6 @@
 package dev.pawl.engine.forwarding;
 
+import java.util.stream.Stream;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
@@ -87,7 +88,7 @@ public final class LossTraces {
         OutboxIds.getReceiptId(
             queue.getId().destinationStreamId(), queue.getId().destinationPartition());
     if (marks.getForwardedSequence(streamId, receiptId) == Sources.NO_SEQUENCE
-        && quotas.checkNewForwardMark(stream.tenant()) != null) {
+        && quotas.checkNewForwardMark(stream) != null) {
       // The messages are applied, so they cannot be refused. Any loss now holds their stream.
       receiptId = OutboxIds.getReceiptId(streamId, OutboxIds.ANY_PARTITION);
     }
@@ -106,12 +107,7 @@ public final class LossTraces {
     List<Pipeline> brokenPipelines = List.of();
     if (!losses.stream().allMatch(PartitionLoss::isChecked)) {
       pipelines = marks.listPipelines((_, _) -> true);
-      brokenPipelines =
-          marks.listPipelines(
-              (partition, position) ->
-                  partition == OutboxIds.ANY_PARTITION
-                      || (!losses.get(partition - 1).isChecked()
-                          && losses.get(partition - 1).isLost(position)));
+      brokenPipelines = listBrokenPipelines(losses);
     }
     call.reserveReply((long) PIPELINE_BYTES * (pipelines.size() + brokenPipelines.size()));
     long knownEpoch = losses.isEmpty() ? 0 : losses.get(partitionId - 1).historyEpoch();
@@ -121,6 +117,31 @@ public final class LossTraces {
             state.listPositionsLostAfter(knownEpoch),
             pipelines,
             brokenPipelines));
+  }
+
+  private List<Pipeline> listBrokenPipelines(List<PartitionLoss> losses) {
+    List<Pipeline> traced =
+        marks.listPipelines(
+            (partition, position) ->
+                partition == OutboxIds.ANY_PARTITION
+                    ? position != OutboxIds.RESTORED_POSITION
+                    : !losses.get(partition - 1).isChecked()
+                        && losses.get(partition - 1).isLost(position));
+    // No trace says where a restore has put a pipeline's messages, so any other slice may have some.
+    Stream<Pipeline> restored =
+        marks.listPipelines((partition, _) -> partition == OutboxIds.ANY_PARTITION).stream()
+            .filter(
+                pipeline ->
+                    hasUncheckedSlice(pipeline.sendingStreamId(), losses)
+                        || hasUncheckedSlice(pipeline.destinationStreamId(), losses));
+    return Stream.concat(traced.stream(), restored).distinct().toList();
+  }
+
+  private boolean hasUncheckedSlice(int streamId, List<PartitionLoss> losses) {
+    return directory.findDefinition(streamId) != null
+        && directory.getDefinitions().getStreamRouting(streamId).slices().listPartitions().stream()
+            .filter(partition -> partition != partitionId && partition <= losses.size())
+            .anyMatch(partition -> !losses.get(partition - 1).isChecked());
   }
 
   /** Intake refuses a removed stream's messages that have no mark, so none can apply again. */

@@ -108,7 +108,7 @@ final class OutputReplay implements ReplayRequests.ReplayTask {
           new OutputSearch(
               createScope(stream, 0),
               services.proposeAndGetLastIndex(),
-              services.state().getRetained().getLastSequence(),
+              services.state(),
               request.outputSequence());
     }
     if (!isReading) {

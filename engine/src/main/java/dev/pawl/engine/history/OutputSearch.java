@@ -1,5 +1,6 @@
 package dev.pawl.engine.history;
 
+import java.util.Map;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Format1Entry;
@@ -33,15 +34,17 @@ final class OutputSearch extends BackwardScan {
 
   private final int moduleId;
   private final long sequence;
+  private final Map<Long, Long> sequencesByFloor;
   private long lastSequence;
   private boolean isDecided;
   private @Nullable Source source;
 
-  /** {@code lastSequence} is the partition's after the entry at {@code lastIndex}. */
-  OutputSearch(HistoryScope scope, long lastIndex, long lastSequence, long sequence) {
+  /** {@code state} is the partition's after the entry at {@code lastIndex}. */
+  OutputSearch(HistoryScope scope, long lastIndex, PartitionState state, long sequence) {
     super(scope, lastIndex);
+    sequencesByFloor = state.getLostSequences().copyValuesByFloor();
     moduleId = scope.moduleId();
-    this.lastSequence = lastSequence;
+    lastSequence = state.getRetained().getLastSequence();
     this.sequence = sequence;
   }
 
@@ -61,7 +64,12 @@ final class OutputSearch extends BackwardScan {
       }
       lastSequence -= allocation.count();
       if (lastSequence == allocation.floor()) {
-        return false; // An accepted loss has skipped an unknown number.
+        // A restore or an accepted loss has skipped sequences, or the partition has had none.
+        Long earlierSequence = sequencesByFloor.get(lastSequence);
+        if (earlierSequence == null) {
+          return false;
+        }
+        lastSequence = earlierSequence;
       }
     }
     return true;

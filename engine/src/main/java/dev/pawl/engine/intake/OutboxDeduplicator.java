@@ -61,7 +61,7 @@ final class OutboxDeduplicator implements Deduplicator {
     return Verdict.of(
         directory.find(sendingStreamId) == null
             ? directory.explainMissing(sendingStreamId)
-            : quotas.checkNewForwardMark(stream.tenant()));
+            : quotas.checkNewForwardMark(stream));
   }
 
   @Override

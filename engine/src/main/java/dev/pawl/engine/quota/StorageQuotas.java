@@ -336,13 +336,15 @@ public final class StorageQuotas {
   }
 
   /** Returns why a stream may not take the first message from another outbox, or null. */
-  public @Nullable Failure checkNewForwardMark(Tenant tenant) {
+  public @Nullable Failure checkNewForwardMark(ActiveStream stream) {
+    Tenant tenant = stream.tenant();
     long limit =
         Math.max(
             tenant.getQuotas().sourceCount(),
             (long) MIN_STREAM_PAIR_COUNT * tenant.getPartitionCount());
-    // Receipts count too, and are about as many.
-    return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) / 2 < limit
+    // Receipts count too, and are about as many. A restore leaves up to as many of both again.
+    int countPerMark = stream.definition().isRestored() ? 4 : 2;
+    return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) / countPerMark < limit
         ? checkMarkMemory(tenant, Resource.FORWARD_MARKS)
         : Tenant.describeQuota("source-count", limit);
   }

@@ -1,5 +1,7 @@
 package dev.pawl.engine.state;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import dev.pawl.protocol.values.PartitionLoss.Range;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
@@ -21,12 +23,17 @@ public final class LostRanges {
     return Math.max(value, floor);
   }
 
+  /** Returns the value from which the counter has skipped to each floor. */
+  public Map<Long, Long> copyValuesByFloor() {
+    return ranges.stream().collect(Collectors.toMap(Range::before, Range::after, Math::min));
+  }
+
   public boolean contains(long value) {
     return !ranges.isEmpty() && ranges.stream().anyMatch(range -> range.contains(value));
   }
 
   /** Returns the ranges that end above {@code floor}. */
-  List<Range> listAbove(long floor) {
+  public List<Range> listAbove(long floor) {
     return ranges.stream().filter(range -> range.before() > floor).toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.pawl.protocol.frames;
 
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,11 @@ public interface ClientSession {
   /** Returns the id of the catalog's token, or null for a peer and for {@code operator-token}. */
   default @Nullable String findTokenId() {
     return null;
+  }
+
+  /** Returns the highest cluster version that the client supports, or 0 before release 0.3.0. */
+  default int getMaxClusterVersion() {
+    return ClusterFeature.LATEST_VERSION;
   }
 
   /** Queues a frame, without blocking, and takes ownership of it. Ignored once closed. */

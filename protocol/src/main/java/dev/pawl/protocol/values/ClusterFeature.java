@@ -116,7 +116,13 @@ public enum ClusterFeature {
   BACKUP_AGE(5),
 
   /** A module version may be marked as aborted. */
-  ABORTED_VERSIONS(6);
+  ABORTED_VERSIONS(6),
+
+  /** A restore creates its tenants in parts, and leaves marks of its pipelines. */
+  COMPLETE_RESTORES(6),
+
+  /** A partition remembers where it decided each change, and the ledger has an erasure's stream. */
+  ERASURE_POSITIONS(6);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

@@ -68,6 +68,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   /** Those that the handshake has named. */
   private final List<Incarnation> incarnations;
 
+  private final int maxClusterVersion;
   private final FrameQueue replies;
   private final Pools pools;
   private final int tenantId;
@@ -105,7 +106,9 @@ final class ClientConnection implements ClientSession, Connection.Listener {
       Transport transport,
       Connection connection,
       Authentication authentication,
-      List<Incarnation> incarnations) {
+      List<Incarnation> incarnations,
+      int maxClusterVersion) {
+    this.maxClusterVersion = maxClusterVersion;
     this.incarnations = incarnations;
     this.transport = transport;
     this.connection = connection;
@@ -125,6 +128,11 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   @Override
   public @Nullable String findTokenId() {
     return authentication.equals(Authentication.OPERATOR) ? null : authentication.tokenId();
+  }
+
+  @Override
+  public int getMaxClusterVersion() {
+    return maxClusterVersion;
   }
 
   @Override

@@ -47,6 +47,25 @@ class ChangeReporterTest {
   }
 
   @Test
+  void lateRepeatOfAnEarlierErasureLeavesTheEntryInANewHistoryEpoch() {
+    ChangeId first = beginChange();
+    eraseKey(first);
+    eraseKey(beginChange());
+    ErasedKey expected = readEntry();
+    cluster.events.runFor(1_000);
+    int leaderId = getLeaderId();
+    List<Integer> lostIds =
+        cluster.callNode(1, new GetRouting()).replicaIdsByGroup().get(PARTITION).stream()
+            .filter(nodeId -> nodeId != leaderId)
+            .toList();
+    acceptLoss(lostIds);
+
+    eraseKey(first);
+
+    assertThat(readEntry()).isEqualTo(expected);
+  }
+
+  @Test
   void erasureThatBeganEarlierAndAppliesLaterRenewsTheEntry() {
     ChangeId delayed = beginChange();
     eraseKey(beginChange());
@@ -62,13 +81,7 @@ class ChangeReporterTest {
     eraseKey(beginChange());
     eraseKey(beginChange());
     ErasedKey earlier = readEntry();
-    List<Integer> lostIds =
-        cluster.callNode(1, new GetRouting()).replicaIdsByGroup().get(PARTITION);
-    lostIds.forEach(cluster::wipe);
-    lostIds.forEach(cluster::start);
-    cluster.events.runFor(15_000);
-    cluster.callNode(1, new ProceedWithout(lostIds, true));
-    cluster.waitUntilHealthy();
+    acceptLoss(cluster.callNode(1, new GetRouting()).replicaIdsByGroup().get(PARTITION));
     assertThat(readEntry()).isEqualTo(earlier);
     assertThat(countAuditEntries("cluster proceed-without")).isEqualTo(1);
     ChangeId later = beginChange();
@@ -108,6 +121,14 @@ class ChangeReporterTest {
     assertThat(cluster.callCatalog(new ReadLedger("")).part().entries()).isEmpty();
     assertThat(countAuditEntries("key erase")).isZero();
     assertThat(Frames.getType(answer)).isEqualTo(Frames.FAILURE);
+  }
+
+  private void acceptLoss(List<Integer> lostIds) {
+    lostIds.forEach(cluster::wipe);
+    lostIds.forEach(cluster::start);
+    cluster.events.runFor(15_000);
+    cluster.callNode(1, new ProceedWithout(lostIds, true));
+    cluster.waitUntilHealthy();
   }
 
   private long countAuditEntries(String action) {

@@ -154,7 +154,7 @@ class ClientConnectionTest {
     assertThat(Frames.getType(readFrame())).isEqualTo(Frames.REPLY);
 
     writeFrame(REQUEST);
-    takeNext(node.clientFrames);
+    assertThat(takeNext(node.clientFrames).session().getMaxClusterVersion()).isEqualTo(5);
     assertThat(node.transport.listOldClients()).isEmpty();
   }
 

@@ -64,6 +64,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Like --pipeline, with backups under the faults and then a restore.")
   private boolean hasRestore;
 
+  @Option(
+      names = "--restores",
+      description = "Also back up, remove and restore another tenant, twice. Not with --backup.")
+  private boolean hasRestores;
+
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean isJson;
 
@@ -85,6 +90,9 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new ParameterException(
           commandLine, "--pipeline, --rollout, --backup and --data-loss exclude each other");
     }
+    if (hasRestore && hasRestores) {
+      throw new ParameterException(commandLine, "--backup and --restores exclude each other");
+    }
     long firstSeed =
         seedOption != null ? seedOption : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     // The simulated nodes' own progress lines would bury the report.
@@ -101,11 +109,11 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private SimulationResult runSeed(long seed) {
     if (isRollout) {
-      return Simulation.runRolloutSeed(seed);
+      return Simulation.runRolloutSeed(seed, hasRestores);
     }
     return isPipeline || hasRestore
-        ? Simulation.runPipelineSeed(seed, hasRestore)
-        : Simulation.runSeed(seed, losesMajorities);
+        ? Simulation.runPipelineSeed(seed, hasRestore, hasRestores)
+        : Simulation.runSeed(seed, losesMajorities, hasRestores);
   }
 
   private synchronized void addResult(SimulationResult result, int seedCount, PrintWriter errors) {
@@ -118,7 +126,7 @@ public final class SimulateCommand implements Callable<Integer> {
         result.trace().forEach(errors::println);
       }
       errors.printf(
-          "seed %d violates %s: %s%nrepeat it with: pawl verify simulate --seed %d%s%n",
+          "seed %d violates %s: %s%nrepeat it with: pawl verify simulate --seed %d%s%s%n",
           result.seed(),
           failure.invariant(),
           failure.message(),
@@ -127,7 +135,7 @@ public final class SimulateCommand implements Callable<Integer> {
               ? " --data-loss"
               : isPipeline
                   ? " --pipeline"
-                  : isRollout ? " --rollout" : hasRestore ? " --backup" : "");
+                  : isRollout ? " --rollout" : hasRestore ? " --backup" : "", hasRestores ? " --restores" : "");
     }
     if (++finishedCount % PROGRESS_INTERVAL == 0) {
       errors.printf(

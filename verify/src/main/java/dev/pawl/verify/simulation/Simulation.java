@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.verify.simulation.modes.RestoreFault;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -99,7 +100,11 @@ public final class Simulation {
   private @Nullable PipelineRun pipelineRun;
   private @Nullable RolloutRun rolloutRun;
 
-  private Simulation(long seed, boolean losesMajorities) {
+  private final boolean hasRestores;
+  private @Nullable RestoreFault restoreFault;
+
+  private Simulation(long seed, boolean losesMajorities, boolean hasRestores) {
+    this.hasRestores = hasRestores;
     this.environment = new Environment(seed);
     this.scenario = Scenario.draw(environment, losesMajorities);
     this.cluster = new Cluster(environment, scenario);
@@ -121,12 +126,22 @@ public final class Simulation {
    * With {@code losesMajorities}, the faults and the workload are those of a {@link DataLossRun}.
    */
   public static SimulationResult runSeed(long seed, boolean losesMajorities) {
-    return run(seed, new Simulation(seed, losesMajorities));
+    return runSeed(seed, losesMajorities, /* hasRestores= */ false);
+  }
+
+  /** With {@code hasRestores}, in this mode and the others, a {@link RestoreFault} runs too. */
+  public static SimulationResult runSeed(long seed, boolean losesMajorities, boolean hasRestores) {
+    return run(seed, new Simulation(seed, losesMajorities, hasRestores));
   }
 
   /** Runs the workload of a {@link PipelineRun}, under the ordinary faults. */
   public static SimulationResult runPipelineSeed(long seed, boolean hasRestore) {
-    Simulation simulation = new Simulation(seed, false);
+    return runPipelineSeed(seed, hasRestore, /* hasRestores= */ false);
+  }
+
+  /** {@code hasRestore} restores the workload's tenant, and {@code hasRestores} another. */
+  public static SimulationResult runPipelineSeed(long seed, boolean hasRestore, boolean hasRestores) {
+    Simulation simulation = new Simulation(seed, false, hasRestores);
     simulation.pipelineRun =
         new PipelineRun(
             simulation.environment,
@@ -139,8 +154,8 @@ public final class Simulation {
   }
 
   /** Runs the workload of a {@link RolloutRun}, under the ordinary faults. */
-  public static SimulationResult runRolloutSeed(long seed) {
-    Simulation simulation = new Simulation(seed, false);
+  public static SimulationResult runRolloutSeed(long seed, boolean hasRestores) {
+    Simulation simulation = new Simulation(seed, false, hasRestores);
     simulation.rolloutRun =
         new RolloutRun(
             simulation.environment, simulation.cluster, simulation.operator, simulation::waitUntil);
@@ -196,15 +211,19 @@ public final class Simulation {
     waitUntil(() -> !operator.isChanging(), () -> "the cluster is not created");
     callAndWait(Frames.NO_GROUP, new GetRouting());
     if (dataLossRun != null) {
-      dataLossRun.run();
+      dataLossRun.run(hasRestores);
       checkBlobs();
       return;
     } else if (pipelineRun != null) {
+      startRestores();
       pipelineRun.run();
+      checkRestores();
       checkBlobs();
       return;
     } else if (rolloutRun != null) {
+      startRestores();
       rolloutRun.run(faults);
+      checkRestores();
       checkBlobs();
       return;
     }
@@ -232,7 +251,9 @@ public final class Simulation {
     if (scenario.hasTenantChurn()) {
       churn.start();
     } else {
-      mergeProbe.start(); // The churn's model of the catalog does not have its tenant.
+      // The churn's model of the catalog does not have their tenants.
+      mergeProbe.start();
+      startRestores();
     }
     faults.injectFor(scenario.durationMillis());
     workload.stop();
@@ -248,6 +269,7 @@ public final class Simulation {
     if (overdraftProbe != null) {
       overdraftProbe.finish();
     }
+    checkRestores();
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
     administrator.checkAuditLog(this::waitUntil);
@@ -270,6 +292,19 @@ public final class Simulation {
     new AvailabilityProbe(environment, cluster, operator, this::waitUntil).checkAvailability();
     new StaleMarkerProbe(environment, cluster, operator, this::waitUntil)
         .checkReturnToStaleMarker();
+  }
+
+  private void startRestores() {
+    if (hasRestores) {
+      restoreFault = new RestoreFault(environment, cluster, this::waitUntil);
+      faults.setNextTask(restoreFault::restoreTwice);
+    }
+  }
+
+  private void checkRestores() {
+    if (restoreFault != null) {
+      restoreFault.checkAndStop();
+    }
   }
 
   private void checkBlobs() {
@@ -319,7 +354,8 @@ public final class Simulation {
 
   private void startClients(Workload workload) {
     List<Integer> streamIds = workload.topology.streams().stream().map(StreamLayout::id).toList();
-    boolean isClusterWide = environment.drawBoolean(0.5);
+    // The model lacks the outputs of the restored tenant.
+    boolean isClusterWide = environment.drawBoolean(0.5) && !hasRestores;
     for (int streamId : isClusterWide ? List.of(PartitionRequest.ALL_STREAMS) : streamIds) {
       callAndWait(
           Routing.CATALOG_GROUP,

@@ -71,7 +71,7 @@ class SimulationTest {
   @ParameterizedTest
   @MethodSource("getRolloutSeeds")
   void keepsEveryInvariantInRollouts(long seed) {
-    SimulationResult result = Simulation.runRolloutSeed(seed);
+    SimulationResult result = Simulation.runRolloutSeed(seed, false);
 
     assertThat(result.failure()).as("pawl verify simulate --rollout --seed %d", seed).isNull();
     assertThat(result.acknowledgedCount()).isPositive();

@@ -171,7 +171,8 @@ public final class Call<R extends Record> {
         && indefiniteFailure == null
         && !isChangeIdShared) {
       changeId = null;
-    } else if (!Retries.isRetriable(failure.code())) {
+    } else if (failure.isFinal() || !Retries.isRetriable(failure.code())) {
+      // Every attempt with this change id would get a remembered failure again.
       fail(createFinalException(failure));
       return;
     }

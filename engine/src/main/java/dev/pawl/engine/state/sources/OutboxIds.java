@@ -2,8 +2,14 @@ package dev.pawl.engine.state.sources;
 
 /** The source ids of forwarded messages, and the ids of their receipts. */
 public final class OutboxIds {
-  /** Stands for every partition in a {@linkplain #getReceiptId receipt}. */
+  /** Stands for every partition in a mark or a {@linkplain #getReceiptId receipt}. */
   public static final int ANY_PARTITION = 0;
+
+  /**
+   * The position of the marks and receipts that a restore leaves, which are of {@link
+   * #ANY_PARTITION}. No message has it.
+   */
+  public static final long RESTORED_POSITION = 0;
 
   private static final int PARTITION_BITS = 20;
   private static final int RECEIPT_BIT = 1 << (PARTITION_BITS - 1);

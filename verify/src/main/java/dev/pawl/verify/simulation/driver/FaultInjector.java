@@ -41,6 +41,7 @@ public final class FaultInjector {
   private @Nullable Machine lastDataLossMachine;
   private long lastDataLossNanos;
   private int faultCount;
+  private @Nullable Runnable nextTask;
   private long endNanos;
 
   public FaultInjector(Environment environment, Cluster cluster, Operator operator) {
@@ -62,9 +63,20 @@ public final class FaultInjector {
 
   /** Runs the simulation under faults for {@code durationMillis}, and then ends them all. */
   public void injectFor(long durationMillis) {
+    Runnable task = nextTask;
+    if (task != null) {
+      nextTask = null;
+      injectDuring(durationMillis, task);
+      return;
+    }
     startFaults(durationMillis);
     environment.runFor(durationMillis);
     endFaults();
+  }
+
+  /** Has the next {@link #injectFor} run {@code task} under its faults. */
+  public void setNextTask(Runnable task) {
+    nextTask = task;
   }
 
   /** Like {@link #injectFor}, while {@code task} runs the simulation. Waits for both to end. */

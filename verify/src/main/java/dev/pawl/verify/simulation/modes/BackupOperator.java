@@ -1,5 +1,8 @@
 package dev.pawl.verify.simulation.modes;
 
+import dev.pawl.protocol.CatalogRequest.AddPartitions;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.backup.RestoreOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.backup.Backups;
@@ -37,6 +40,7 @@ final class BackupOperator {
   private final Waiter waiter;
   private final Client client;
   private final Backups backups;
+  private int partitionCount;
   private final Map<String, Long> startNanosById = new HashMap<>();
   private final Map<String, Long> endNanosById = new HashMap<>();
 
@@ -44,6 +48,7 @@ final class BackupOperator {
     this.environment = environment;
     this.cluster = cluster;
     this.waiter = waiter;
+    partitionCount = cluster.getScenario().partitionCount();
     client = new Client(environment, cluster);
     backups = new Backups(new MemoryStore(new TreeMap<>()), 1, environment.getRandom());
   }
@@ -52,6 +57,20 @@ final class BackupOperator {
   void createBackups() {
     while (cluster.getNetwork().hasFaults || startNanosById.isEmpty()) {
       environment.runFor(environment.drawLogUniform(100, 3_000));
+      var _ = tryBackup();
+    }
+  }
+
+  /** Repeats a backup for as long as faults interrupt it, and returns its id. */
+  String createOneBackup() {
+    String id = null;
+    while (id == null) {
+      id = tryBackup();
+    }
+    return id;
+  }
+
+  private @Nullable String tryBackup() {
       long startNanos = environment.getNowNanos();
       boolean hadFaults = cluster.getNetwork().hasFaults;
       try {
@@ -59,11 +78,18 @@ final class BackupOperator {
         startNanosById.put(id, startNanos);
         endNanosById.put(id, environment.getNowNanos());
         backups.deleteOldBackups(new Access(), KEPT_BACKUP_COUNT);
+        return id;
       } catch (PawlException e) {
         Client.requireExpected("a backup", e.toFailure());
         Invariant.PROGRESS.require(hadFaults, "a backup failed without a fault: %s", e);
+        return null;
       }
-    }
+  }
+
+  /** A restore then gives a stream that was in every partition more slices. */
+  void addPartitions(int count) {
+    partitionCount += count;
+    client.callAndWait(Routing.CATALOG_GROUP, new AddPartitions(partitionCount), waiter);
   }
 
   String drawBackupId() {
@@ -78,14 +104,20 @@ final class BackupOperator {
     return requireNonNull(endNanosById.get(id));
   }
 
-  /** Runs a restore again for as long as faults interrupt it. */
-  void restoreBackup(String id) {
+  /** Runs a restore again for as long as faults interrupt it. A null {@code tenant} is all. */
+  void restoreBackup(String id, @Nullable String tenant) {
+    boolean resetsTime = false;
     while (true) {
       boolean hadFaults = cluster.getNetwork().hasFaults;
       try {
-        backups.restoreBackup(new Access(), id, null);
+        backups.runRestore(new Access(), id, new RestoreOptions(tenant, resetsTime, false, false));
         return;
       } catch (PawlException e) {
+        // Beside other tenants, a fault of the clocks may have left a partition behind the backup.
+        if (tenant != null && !resetsTime && e.getCode() == ErrorCode.CONFIRMATION_REQUIRED) {
+          resetsTime = true;
+          continue;
+        }
         Client.requireExpected("a restore", e.toFailure());
         Invariant.PROGRESS.require(hadFaults, "a restore failed without a fault: %s", e);
       }
@@ -143,7 +175,7 @@ final class BackupOperator {
 
     @Override
     public int getPartitionCount() {
-      return cluster.getScenario().partitionCount();
+      return partitionCount;
     }
 
     @Override

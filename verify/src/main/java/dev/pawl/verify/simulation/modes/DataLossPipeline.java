@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation.modes;
 
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
@@ -56,6 +58,7 @@ final class DataLossPipeline {
   private final long maxNewIntervalMillis;
   private int chainLimit = MAX_CHAIN_COUNT;
   private boolean isAuditing;
+  private boolean isBeingReplaced;
 
   /** Creates the tenant and its streams, and starts to send. */
   DataLossPipeline(Environment environment, Cluster cluster, Waiter waiter, String tenant) {
@@ -107,6 +110,26 @@ final class DataLossPipeline {
     Invariant.NOTHING_REUSED_AFTER_LOSS.require(
         missing.isEmpty(), "%s is not held, but lacks %s", tenant, missing);
     return true;
+  }
+
+  /** Backs up the cluster, removes the tenant and restores it. Narrow streams get other slices. */
+  void replaceByBackup(BackupOperator backups) {
+    environment.runFor(environment.drawLogUniform(100, 3_000));
+    String id = backups.createOneBackup();
+    isBeingReplaced = true;
+    call(Routing.CATALOG_GROUP, new RemoveTenant(tenant));
+    backups.restoreBackup(id, tenant);
+    // It has the hash keys of the restored streams.
+    call(Routing.CATALOG_GROUP, new ExportCatalog());
+    listStreams().forEach(stream -> streamIdsByName.put(stream.name(), stream.id()));
+    isBeingReplaced = false;
+    environment.addTrace(tenant + " is restored");
+  }
+
+  void removeTenant() {
+    isBeingReplaced = true;
+    call(Routing.CATALOG_GROUP, new RemoveTenant(tenant));
+    client.close();
   }
 
   private void checkHoldAndRelease() {
@@ -195,6 +218,9 @@ final class DataLossPipeline {
   }
 
   private void send(PipelineMessage root) {
+    if (isBeingReplaced) {
+      return;
+    }
     int streamId = getStreamId(root.stream);
     int partition = routings.getPartition(streamId, root.key);
     client.send(
@@ -214,6 +240,9 @@ final class DataLossPipeline {
 
           @Override
           public void onFailure(Failure failure) {
+            if (isBeingReplaced || streamId != getStreamId(root.stream)) {
+              return;
+            }
             Client.requireExpected(root, failure);
             if (isAuditing) {
               client.scheduleRetry(() -> send(root));

@@ -65,13 +65,14 @@ public final class DataLossRun {
     return history.getAcknowledgedCount();
   }
 
-  public void run() {
+  /** With {@code hasRestores}, the first pipeline comes from a backup of a restored one. */
+  public void run(boolean hasRestores) {
     operator.disableAddressProbes();
     cluster.getBlobMonitor().allowLoss();
     workload.start();
     repairLostCode();
     waitForAcknowledgement();
-    DataLossPipeline pipeline = null;
+    DataLossPipeline pipeline = hasRestores ? createRestoredPipeline() : null;
     for (int remaining = environment.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
       if (pipeline == null) {
         pipeline = new DataLossPipeline(environment, cluster, waiter, "pipeline-" + remaining);
@@ -96,6 +97,15 @@ public final class DataLossRun {
       waiter.waitUntil(probe::isFinished, () -> "not read to the end: " + probe);
     }
     cluster.getProbeTimes().checkTimes();
+  }
+
+  private DataLossPipeline createRestoredPipeline() {
+    DataLossPipeline pipeline = new DataLossPipeline(environment, cluster, waiter, "pipeline-0");
+    waitUntilSettled();
+    BackupOperator backups = new BackupOperator(environment, cluster, waiter);
+    pipeline.replaceByBackup(backups);
+    pipeline.replaceByBackup(backups);
+    return pipeline;
   }
 
   /** A survivor that neither votes nor hosts a partition has the catalog, but no code. */

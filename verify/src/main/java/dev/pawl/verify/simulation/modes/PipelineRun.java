@@ -1,5 +1,10 @@
 package dev.pawl.verify.simulation.modes;
 
+import dev.pawl.verify.simulation.cluster.Scenario;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.values.ClusterFeature;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -38,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Most seeds have cycles, and a backlog quota of a few messages.
  *
  * <p>With a restore, backups are taken under the faults, and nothing is read meanwhile. The tenant
- * is then replaced by one of its backups, and every message is sent again. The results must be
+ * is then replaced by one of its backups, and that by its own in more partitions, and every message is sent again. The results must be
  * those of a run with no restore.
  */
 public final class PipelineRun {
@@ -178,13 +183,29 @@ public final class PipelineRun {
     call(Routing.CATALOG_GROUP, new RemoveTenant(TENANT));
     probe.stopAndRemoveTenant();
     String id = backups.drawBackupId();
-    faults.injectDuring(durationMillis / 4, () -> backups.restoreBackup(id));
+    faults.injectDuring(durationMillis / 4, () -> backups.restoreBackup(id, null));
     waitUntilSettled();
     probe.checkRestored(backups.getStartNanos(id), backups.getEndNanos(id));
+    restoreIntoMoreSlices(backups, durationMillis / 4);
     findStreams();
     // It has the hash keys of the restored streams.
     call(Routing.CATALOG_GROUP, new ExportCatalog());
     senders.resendAll(backups.getStartNanos(id), waiter);
+  }
+
+  /** The backup of a restored tenant must have all that the first backup had. */
+  private void restoreIntoMoreSlices(BackupOperator backups, long faultMillis) {
+    String id = backups.createOneBackup();
+    call(Routing.CATALOG_GROUP, new RemoveTenant(TENANT));
+    ClusterStatus status = call(Frames.NO_GROUP, new GetClusterStatus());
+    if (status.clusterVersion() >= ClusterFeature.SLICES.getVersion()
+        && status.members().stream().filter(member -> !member.isDraining()).count()
+            >= Scenario.REPLICA_COUNT) {
+      backups.addPartitions(environment.getRandom().nextInt(1, 4));
+      waitUntilSettled();
+    }
+    faults.injectDuring(faultMillis, () -> backups.restoreBackup(id, TENANT));
+    waitUntilSettled();
   }
 
   private void waitUntilSettled() {
