@@ -1,7 +1,5 @@
 package dev.pawl.backup;
 
-import dev.pawl.protocol.PartitionRequest.Pipeline;
-import java.util.Comparator;
 import dev.pawl.backup.repository.Manifest;
 import dev.pawl.backup.repository.Repository;
 import dev.pawl.protocol.BackupItem;
@@ -9,6 +7,8 @@ import dev.pawl.protocol.BackupItem.SavedForward;
 import dev.pawl.protocol.BackupItem.SavedForwardMark;
 import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedTotals;
+import dev.pawl.protocol.PartitionRequest.Pipeline;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,8 +1,5 @@
 package dev.pawl.backup;
 
-import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
-import java.time.Duration;
-import dev.pawl.backup.repository.Workers;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.backup.repository.ChunkIndex;
@@ -11,14 +8,17 @@ import dev.pawl.backup.repository.Manifest;
 import dev.pawl.backup.repository.PackWriter;
 import dev.pawl.backup.repository.Repository;
 import dev.pawl.backup.repository.StoredObject;
+import dev.pawl.backup.repository.Workers;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.PartitionRequest.CutVersion;
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.RecordCodec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -135,7 +135,7 @@ final class BackupWriter {
                   cut.getUnusedEpoch(),
                   cut.getRecordedMillis(),
                   ledger,
- cut.listPausePositions()));
+                  cut.listPausePositions()));
       return new OwnBackup(id, Map.copyOf(versionsByPartition), chainIndex);
     }
   }

@@ -1,6 +1,5 @@
 package dev.pawl.backup;
 
-import dev.pawl.backup.repository.Workers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,6 +8,7 @@ import dev.pawl.backup.repository.Manifest;
 import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.backup.repository.Repository;
 import dev.pawl.backup.repository.RestoreLeases;
+import dev.pawl.backup.repository.Workers;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
@@ -122,7 +122,7 @@ public final class Backups {
     for (int attempt = 1; ; attempt++) {
       try {
         previous.ifPresent(last -> requireRestored(last.manifest().catalog(), cluster));
-        lastOwnBackup = 
+        lastOwnBackup =
             writer.writeBackup(
                 random.nextLong(1, Long.MAX_VALUE),
                 FIRST_PING_TIMEOUT.multipliedBy(1L << (attempt - 1)));
@@ -367,8 +367,8 @@ public final class Backups {
         tokens.listSuspendedTokens().size(),
         isComplete ? null : ledger.getEndMillis(),
         !catalog.isEnabled(ClusterFeature.COMPLETE_RESTORES) && catalog.hasPipeline(scan),
- outputIds.getReplacedCount(),
- ledger.countErasedKeys());
+        outputIds.getReplacedCount(),
+        ledger.countErasedKeys());
   }
 
   private void addLaterLedgers(String id, RestoreLedger ledger) {

@@ -1,16 +1,15 @@
 package dev.pawl.backup;
 
-import dev.pawl.backup.OutputIdFilter.EarlierOutputs;
-import dev.pawl.protocol.CatalogRequest.RestoreTenants;
-import dev.pawl.protocol.CatalogRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pawl.backup.OutputIdFilter.EarlierOutputs;
 import dev.pawl.backup.repository.Manifest;
 import dev.pawl.backup.repository.StoredObject;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogBackup.SavedToken;
+import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.ClusterSettings;
 import dev.pawl.protocol.CatalogRequest.DiscardRestore;
@@ -20,6 +19,7 @@ import dev.pawl.protocol.CatalogRequest.ModuleIds;
 import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.CatalogRequest.RestoreTenants;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Partitioner;
@@ -378,11 +378,14 @@ final class CatalogRestore {
 
   /** Creates the tenants that {@link #beginRestore} has left. Nothing else can use any yet. */
   void createLaterTenants() {
-    for (int start = countFirstTenants(); start < tenants.size(); start += MAX_TENANTS_PER_REQUEST) {
+    for (int start = countFirstTenants();
+        start < tenants.size();
+        start += MAX_TENANTS_PER_REQUEST) {
       List<SavedTenant> part =
           tenants.subList(start, Math.min(start + MAX_TENANTS_PER_REQUEST, tenants.size()));
       callOrDiscard(
-          new RestoreTenants(firstTenantId, start, part.stream().map(this::applyClusterDefaults).toList()));
+          new RestoreTenants(
+              firstTenantId, start, part.stream().map(this::applyClusterDefaults).toList()));
     }
   }
 

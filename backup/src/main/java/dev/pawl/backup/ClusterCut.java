@@ -1,25 +1,25 @@
 package dev.pawl.backup;
 
-import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.ErrorCode;
-import java.util.concurrent.Future;
-import java.util.HashMap;
-import java.util.Map;
 import dev.pawl.protocol.PartitionRequest.BackupPage;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.CutVersion;
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
 import dev.pawl.protocol.PartitionRequest.Pause;
 import dev.pawl.protocol.PartitionRequest.PauseForwarding;
 import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
 import dev.pawl.protocol.PartitionRequest.TakeCut;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.wire.Bytes;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,7 @@ final class ClusterCut implements AutoCloseable {
   /** Waits for a call to each partition, however long it takes, until one fails or is silent. */
   private static <R> List<R> awaitWhileResponsive(
       ClusterAccess cluster, List<CompletableFuture<R>> calls, Duration pingTimeout) {
-    CompletableFuture<Void> outcome = CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
+    CompletableFuture<?> outcome = CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
     for (CompletableFuture<R> call : calls) {
       var _ = call.handle((_, error) -> error != null && outcome.completeExceptionally(error));
     }
@@ -93,7 +93,8 @@ final class ClusterCut implements AutoCloseable {
                 CompletableFuture<?> ping = pingsByPartition.get(partition);
                 if (calls.get(partition - 1).isDone()) {
                   continue;
-                } else if (ping == null || ping.state() == Future.State.SUCCESS) {
+                }
+                if (ping == null || ping.state() == Future.State.SUCCESS) {
                   pingsByPartition.put(partition, cluster.call(partition, new GetHistoryEpoch()));
                 } else {
                   outcome.completeExceptionally(

@@ -1,7 +1,5 @@
 package dev.pawl.backup;
 
-import dev.pawl.protocol.PartitionRequest.Pipeline;
-import dev.pawl.protocol.BackupItem.SavedPipeline;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.BackupItem;
@@ -10,8 +8,10 @@ import dev.pawl.protocol.BackupItem.SavedForward;
 import dev.pawl.protocol.BackupItem.SavedForwardMark;
 import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.BackupItem.SavedMark;
+import dev.pawl.protocol.BackupItem.SavedPipeline;
 import dev.pawl.protocol.BackupItem.SavedSequences;
 import dev.pawl.protocol.BackupItem.SavedTotals;
+import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.SliceMap;
@@ -128,7 +128,10 @@ final class ItemTranslator {
   }
 
   private static void addPipeline(
-      StreamRouting stream, StreamRouting other, boolean isSender, ObjIntConsumer<BackupItem> sink) {
+      StreamRouting stream,
+      StreamRouting other,
+      boolean isSender,
+      ObjIntConsumer<BackupItem> sink) {
     SavedPipeline item = new SavedPipeline(stream.streamId(), other.streamId(), isSender);
     stream.slices().listPartitions().forEach(partition -> sink.accept(item, partition));
   }

@@ -1,6 +1,5 @@
 package dev.pawl.backup;
 
-import dev.pawl.protocol.StreamDefinition;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.backup.repository.Manifest;
@@ -18,6 +17,7 @@ import dev.pawl.protocol.Ledger.Eviction;
 import dev.pawl.protocol.Ledger.KeyDigest;
 import dev.pawl.protocol.Ledger.RevokedTokens;
 import dev.pawl.protocol.Ledger.StreamDigest;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.wire.Bytes;

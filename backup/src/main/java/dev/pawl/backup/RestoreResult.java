@@ -13,4 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param erasedKeyCount how many keys were erased after the backup, and so omitted
  */
 public record RestoreResult(
-    int tenantCount, int suspendedTokenCount, @Nullable Long ledgerEndMillis, boolean hasUnmarkedPipelines, long replacedOutputIdCount, int erasedKeyCount) {}
+    int tenantCount,
+    int suspendedTokenCount,
+    @Nullable Long ledgerEndMillis,
+    boolean hasUnmarkedPipelines,
+    long replacedOutputIdCount,
+    int erasedKeyCount) {}

@@ -84,7 +84,9 @@ class ClusterCutTest {
       CompletableFuture<R> result = new CompletableFuture<>();
       isDown |= groupId == 2 && lastRequestType.isInstance(request);
       if (groupId == 1) {
-        isPaused = request instanceof PauseForwarding || (isPaused && !(request instanceof ResumeForwarding));
+        isPaused =
+            request instanceof PauseForwarding
+                || (isPaused && !(request instanceof ResumeForwarding));
       }
       if (groupId == 2 && isDown) {
         schedule(

@@ -194,7 +194,8 @@ class RestoreLedgerTest {
   /** Returns the ledger for a backup that was created at 1,000 ms. */
   private static RestoreLedger startRestore(CatalogBackup catalog, @Nullable Ledger ownLedger) {
     return new RestoreLedger(
-        new Manifest(1_000, catalog, List.of(), List.of(), 0, 0, 0, 0, ownLedger, List.of()), List.of(TENANT));
+        new Manifest(1_000, catalog, List.of(), List.of(), 0, 0, 0, 0, ownLedger, List.of()),
+        List.of(TENANT));
   }
 
   private static CatalogBackup createCatalog(long hashKey, int clusterVersion) {

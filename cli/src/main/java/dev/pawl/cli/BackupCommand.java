@@ -1,9 +1,5 @@
 package dev.pawl.cli;
 
-import dev.pawl.sandbox.api.InvalidModuleException;
-import dev.pawl.sandbox.api.ExecutionLevel;
-import dev.pawl.sandbox.api.StateVersions;
-import dev.pawl.sandbox.WasmRuntime;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.backup.Backups;
@@ -19,6 +15,10 @@ import dev.pawl.cli.terminal.Progress;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.InvalidModuleException;
+import dev.pawl.sandbox.api.StateVersions;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOptions;
 import dev.pawl.server.rendering.Row;
@@ -223,7 +223,7 @@ final class BackupCommand {
                   ClusterAccess.of(client),
                   id,
                   new RestoreOptions(tenant, resetsTime, resumesTokens, acceptsIncompleteLedger),
- Restore::readOldestLayout);
+                  Restore::readOldestLayout);
         }
         int tenantCount = result.tenantCount();
         printer.printOutcome(

@@ -1,6 +1,5 @@
 package dev.pawl.cli;
 
-import dev.pawl.backup.repository.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -9,11 +8,11 @@ import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.RestoreOptions;
 import dev.pawl.backup.repository.DamagedBackupException;
+import dev.pawl.backup.repository.Manifest;
 import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.backup.repository.PackWriter;
 import dev.pawl.backup.repository.Repository;
 import dev.pawl.backup.repository.StoredObject;
-import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogBackup.SavedToken;
@@ -41,7 +40,6 @@ import dev.pawl.server.local.LocalClusterSpec;
 import dev.pawl.server.local.Polling;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -64,13 +62,10 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -883,5 +878,4 @@ class BackupRacesTest extends BackupTestBase {
           writeFile("config", Integer.toString(value)));
     }
   }
-
 }

@@ -1,6 +1,5 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.CatalogRequest.ResumedTokens;
 import dev.pawl.client.internal.admin.AuditAdmin;
 import dev.pawl.client.internal.admin.CatalogCaller;
 import dev.pawl.client.internal.admin.DeadLetterRemoval;
@@ -48,6 +47,7 @@ import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.ResumeTokens;
+import dev.pawl.protocol.CatalogRequest.ResumedTokens;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;

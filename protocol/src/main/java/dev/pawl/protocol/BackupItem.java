@@ -41,7 +41,9 @@ public sealed interface BackupItem {
     }
   }
 
-  /** The last message that was applied from an outbox. It is restored as a {@link SavedPipeline}. */
+  /**
+   * The last message that was applied from an outbox. It is restored as a {@link SavedPipeline}.
+   */
   record SavedForwardMark(int streamId, int sendingStreamId, int sendingPartition, long sequence)
       implements BackupItem {}
 

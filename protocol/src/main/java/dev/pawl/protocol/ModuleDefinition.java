@@ -177,7 +177,8 @@ public record ModuleDefinition(
           expiredCount,
           newOldestLayout,
           newDeclaresLayout,
-          loadedBytes);
+          loadedBytes,
+          isAborted);
     }
 
     /** Returns an unforced version with the same code and layouts. */

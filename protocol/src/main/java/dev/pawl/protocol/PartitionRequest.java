@@ -1197,7 +1197,11 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *     cut; 0 from a node before release 0.4.0
    */
   record CutHolder(
-      int nodeId, long unusedEpoch, long recordedMillis, @Nullable CutVersion version, long pausePosition) {
+      int nodeId,
+      long unusedEpoch,
+      long recordedMillis,
+      @Nullable CutVersion version,
+      long pausePosition) {
     public CutHolder(int nodeId, long unusedEpoch, long recordedMillis) {
       this(nodeId, unusedEpoch, recordedMillis, null, 0);
     }
@@ -1227,7 +1231,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * The time of callbacks skips to at least {@code minTimeMillis}.
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record SkipCounters(long minEpoch, long minTimeMillis) implements PartitionRequest<UnusedSequences> {}
+  record SkipCounters(long minEpoch, long minTimeMillis)
+      implements PartitionRequest<UnusedSequences> {}
 
   /** Sequences that no output of the partition has had; none from a node before release 0.4.0. */
   record UnusedSequences(List<PartitionLoss.Range> ranges) {}

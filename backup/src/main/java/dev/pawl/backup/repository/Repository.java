@@ -1,6 +1,5 @@
 package dev.pawl.backup.repository;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.BackupItem;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;

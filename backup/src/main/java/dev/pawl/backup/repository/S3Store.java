@@ -1,7 +1,5 @@
 package dev.pawl.backup.repository;
 
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import java.util.function.UnaryOperator;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
@@ -9,11 +7,13 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -51,7 +51,8 @@ final class S3Store implements ObjectStore {
     client =
         callSdk(
             () ->
-                customizer.apply(S3Client.builder())
+                customizer
+                    .apply(S3Client.builder())
                     .forcePathStyle(true)
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .build());

@@ -110,7 +110,8 @@ class RetentionTest {
       ChunkIndex chunks = new ChunkIndex(List.of(new ChunkIndex.Pack(pack, 0)), List.of());
       indexes.add(upload.writeObject(RecordCodec.encode(ChunkIndex.class, chunks)));
     }
-    return upload.writeManifest(new Manifest(0, CATALOG, List.of(), indexes, 0, 0, 0, 0, null, List.of()));
+    return upload.writeManifest(
+        new Manifest(0, CATALOG, List.of(), indexes, 0, 0, 0, 0, null, List.of()));
   }
 
   private static final class CountingStore implements ObjectStore {

@@ -1,12 +1,12 @@
 package dev.pawl.control.rpc;
 
-import org.jspecify.annotations.Nullable;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The address of one call's answer. */
 public record Responder(ClientSession session, long requestId, int groupId) {

@@ -1,7 +1,5 @@
 package dev.pawl.control.service;
 
-import org.jspecify.annotations.Nullable;
-import dev.pawl.protocol.CatalogRequest.RestoreTenants;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.ConnectorBindings;
 import dev.pawl.control.catalog.Row.BackupRow;
@@ -26,6 +24,7 @@ import dev.pawl.protocol.CatalogRequest.ModuleIds;
 import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.CatalogRequest.RestoreTenants;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest;
@@ -48,6 +47,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that read the catalog for a backup, and that restore tenants from one. */
 final class BackupCommands {
@@ -391,8 +391,7 @@ final class BackupCommands {
   private void requireCurrentRestore(int firstTenantId) {
     requireUndiscardedRestore(firstTenantId);
     RestoresRow restores = catalog.getRestores();
-    if (UnfinishedRestore.listTenants(catalog).size()
-        <= restores.lastTenantId() - firstTenantId) {
+    if (UnfinishedRestore.listTenants(catalog).size() <= restores.lastTenantId() - firstTenantId) {
       throw new PawlException(ErrorCode.NOT_FOUND, "a tenant was removed during the restore");
     }
   }

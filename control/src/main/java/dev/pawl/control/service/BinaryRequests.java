@@ -1,16 +1,12 @@
 package dev.pawl.control.service;
 
-import org.jspecify.annotations.Nullable;
-import dev.pawl.sandbox.api.StateVersions;
-import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.ModuleDefinition;
-import dev.pawl.control.validation.ModuleValidator;
 import dev.pawl.control.blob.BlobStager;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.service.ChangeExecutor.Attempt;
+import dev.pawl.control.validation.ModuleValidator;
 import dev.pawl.control.validation.ModuleValidator.Source;
 import dev.pawl.control.validation.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest.Binary;
@@ -21,17 +17,21 @@ import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.Sha256;
 import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.StateVersions;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of requests that read or store binaries and configurations, for one term. */
 final class BinaryRequests {

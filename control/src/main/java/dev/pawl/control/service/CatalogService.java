@@ -1,6 +1,5 @@
 package dev.pawl.control.service;
 
-import dev.pawl.protocol.CatalogRequest.RestoreTenants;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.audit.AuditCommands;
@@ -75,6 +74,7 @@ import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.ResolveRoute;
 import dev.pawl.protocol.CatalogRequest.RestoreBindings;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.CatalogRequest.RestoreTenants;
 import dev.pawl.protocol.CatalogRequest.ResumeTokens;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
@@ -481,11 +481,11 @@ public final class CatalogService {
                         valid,
                         validator,
                         () ->
-                    stageModule(
-                        attempt.withResponder(observed),
-                        target,
-                        valid,
-                        clock.getMonotonicNanos() - startNanos)),
+                            stageModule(
+                                attempt.withResponder(observed),
+                                target,
+                                valid,
+                                clock.getMonotonicNanos() - startNanos)),
                 // It is decided like any change, since the tenant or this leadership may have
                 // ended.
                 (failure, observed) ->

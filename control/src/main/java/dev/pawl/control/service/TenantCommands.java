@@ -1,6 +1,5 @@
 package dev.pawl.control.service;
 
-import java.time.Instant;
 import dev.pawl.control.audit.AuditCommands;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.PartitionSet;
@@ -32,6 +31,7 @@ import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package dev.pawl.control.validation;
 
-import dev.pawl.sandbox.api.StateVersions;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.Responder;
@@ -18,6 +17,7 @@ import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.GuestRuntime;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import dev.pawl.sandbox.api.LoadLimitException;
+import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.pawl.engine.backup;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,10 +33,12 @@ import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Turns the rows of one flush into {@link BackupItem}s, marks first. It is created when the flush

@@ -7,9 +7,9 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.frames.RecordCodec;
 import dev.pawl.protocol.values.ChangeId;
-import java.util.function.Supplier;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,10 @@ final class Changes {
   private final Set<Long> runningNonces = new HashSet<>();
 
   Changes(
-      LeaderLog log, RandomGenerator random, ChangeResults results, Supplier<byte[]> successEncoder) {
+      LeaderLog log,
+      RandomGenerator random,
+      ChangeResults results,
+      Supplier<byte[]> successEncoder) {
     this.successEncoder = successEncoder;
     this.log = log;
     this.random = random;

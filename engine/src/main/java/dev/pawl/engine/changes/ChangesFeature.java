@@ -1,15 +1,15 @@
 package dev.pawl.engine.changes;
 
-import dev.pawl.protocol.wire.Bytes;
-import dev.pawl.protocol.values.ClusterFeature;
-import dev.pawl.protocol.Ledger;
 import dev.pawl.engine.feature.Feature;
 import dev.pawl.engine.feature.LeaderScope;
 import dev.pawl.engine.feature.ReplicaScope;
 import dev.pawl.engine.feature.RequestRouter;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.replication.Replica;
 
 /** The ids and the results of administrative changes. */
@@ -44,10 +44,15 @@ public final class ChangesFeature implements Feature {
   @Override
   public void startTerm(LeaderScope term) {
     LoopServices loop = term.loop();
-    Changes changes = new Changes(term.log(), loop.random(), results,
-        () -> loop.directory().getDefinitions().isEnabled(ClusterFeature.ERASURE_POSITIONS)
-            ? ChangeResults.encodeSuccess(term.state().getPosition())
-            : Bytes.EMPTY);
+    Changes changes =
+        new Changes(
+            term.log(),
+            loop.random(),
+            results,
+            () ->
+                loop.directory().getDefinitions().isEnabled(ClusterFeature.ERASURE_POSITIONS)
+                    ? ChangeResults.encodeSuccess(term.state().getPosition())
+                    : Bytes.EMPTY);
     RequestRouter requests = term.requests();
     requests.setChangeFilter(changes::tryStart);
     requests.add(

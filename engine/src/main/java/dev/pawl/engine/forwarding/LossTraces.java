@@ -1,6 +1,5 @@
 package dev.pawl.engine.forwarding;
 
-import java.util.stream.Stream;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
@@ -23,6 +22,7 @@ import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.replication.Replica;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps and finds the traces that another partition's lost entries leave in this one.
@@ -127,7 +127,8 @@ public final class LossTraces {
                     ? position != OutboxIds.RESTORED_POSITION
                     : !losses.get(partition - 1).isChecked()
                         && losses.get(partition - 1).isLost(position));
-    // No trace says where a restore has put a pipeline's messages, so any other slice may have some.
+    // No trace says where a restore has put a pipeline's messages, so any other slice may have
+    // some.
     Stream<Pipeline> restored =
         marks.listPipelines((partition, _) -> partition == OutboxIds.ANY_PARTITION).stream()
             .filter(

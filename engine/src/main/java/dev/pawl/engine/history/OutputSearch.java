@@ -1,6 +1,5 @@
 package dev.pawl.engine.history;
 
-import java.util.Map;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Format1Entry;
@@ -14,6 +13,7 @@ import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package dev.pawl.engine.state;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.pawl.protocol.values.PartitionLoss.Range;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The values that a counter skipped at the start of each history epoch. Clients may have seen some

@@ -1,8 +1,8 @@
 package dev.pawl.protocol.frames;
 
-import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.values.ClusterFeature;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of an authenticated client connection, as an event loop sees it. */

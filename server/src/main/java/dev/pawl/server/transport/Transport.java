@@ -258,7 +258,8 @@ public final class Transport implements AutoCloseable {
       List<Incarnation> incarnations,
       int maxClusterVersion) {
     removeHandshake(connection);
-    ClientConnection client = new ClientConnection(this, connection, authentication, incarnations, maxClusterVersion);
+    ClientConnection client =
+        new ClientConnection(this, connection, authentication, incarnations, maxClusterVersion);
     connection.getReader().expectClientFrames(Limits.MAX_CLIENT_FRAME_BYTES, client::tryAdmitFrame);
     connection.completeHandshake(client);
     clients.add(client);

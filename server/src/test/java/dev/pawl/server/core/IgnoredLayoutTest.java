@@ -44,7 +44,8 @@ class IgnoredLayoutTest {
   }
 
   private int deployLayout(int layout, boolean exportsUpgrade) {
-    var deploy = new DeployModule("acme", "s", "m", compileModule(layout, exportsUpgrade, 1), false);
+    var deploy =
+        new DeployModule("acme", "s", "m", compileModule(layout, exportsUpgrade, 1), false);
     return cluster.callCatalog(deploy).module().getCurrentVersion().layout();
   }
 
@@ -58,7 +59,9 @@ class IgnoredLayoutTest {
           (func (export "on_message") (drop (i32.const %d))))
         """
             .formatted(
-                layout, exportsUpgrade ? "(func (export \"on_upgrade\") (param i32))" : "", variant));
+                layout,
+                exportsUpgrade ? "(func (export \"on_upgrade\") (param i32))" : "",
+                variant));
   }
 
   /** This release refuses such a deploy, so the version comes from a restore. */
@@ -69,7 +72,8 @@ class IgnoredLayoutTest {
                 List.of(new SavedTenant(1, "acme", Quotas.DEFAULT, List.of())),
                 List.of(new StreamOrigin(1, 1, 0, 1, 2, List.of()))));
     int level = ExecutionLevel.SECOND_SCRIPT_ENGINE.ordinal();
-    Version version = new Version(1, Sha256.computeHex(wasm), wasm.length, 0, 1, level, 0, 0, false);
+    Version version =
+        new Version(1, Sha256.computeHex(wasm), wasm.length, 0, 1, level, 0, 0, false);
     List<ModuleDefinition> modules = List.of(new ModuleDefinition(0, "m", List.of(version)));
     var stream =
         new StreamDefinition(

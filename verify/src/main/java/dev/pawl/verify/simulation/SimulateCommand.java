@@ -135,7 +135,8 @@ public final class SimulateCommand implements Callable<Integer> {
               ? " --data-loss"
               : isPipeline
                   ? " --pipeline"
-                  : isRollout ? " --rollout" : hasRestore ? " --backup" : "", hasRestores ? " --restores" : "");
+                  : isRollout ? " --rollout" : hasRestore ? " --backup" : "",
+          hasRestores ? " --restores" : "");
     }
     if (++finishedCount % PROGRESS_INTERVAL == 0) {
       errors.printf(

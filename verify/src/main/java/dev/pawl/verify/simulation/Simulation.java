@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.verify.simulation.modes.RestoreFault;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -32,6 +31,7 @@ import dev.pawl.verify.simulation.model.Topology;
 import dev.pawl.verify.simulation.model.Topology.StreamLayout;
 import dev.pawl.verify.simulation.modes.DataLossRun;
 import dev.pawl.verify.simulation.modes.PipelineRun;
+import dev.pawl.verify.simulation.modes.RestoreFault;
 import dev.pawl.verify.simulation.modes.RolloutRun;
 import dev.pawl.verify.simulation.probes.AvailabilityProbe;
 import dev.pawl.verify.simulation.probes.MergeProbe;
@@ -140,7 +140,8 @@ public final class Simulation {
   }
 
   /** {@code hasRestore} restores the workload's tenant, and {@code hasRestores} another. */
-  public static SimulationResult runPipelineSeed(long seed, boolean hasRestore, boolean hasRestores) {
+  public static SimulationResult runPipelineSeed(
+      long seed, boolean hasRestore, boolean hasRestores) {
     Simulation simulation = new Simulation(seed, false, hasRestores);
     simulation.pipelineRun =
         new PipelineRun(

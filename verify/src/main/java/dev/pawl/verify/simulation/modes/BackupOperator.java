@@ -1,14 +1,14 @@
 package dev.pawl.verify.simulation.modes;
 
-import dev.pawl.protocol.CatalogRequest.AddPartitions;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.backup.RestoreOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
+import dev.pawl.backup.RestoreOptions;
 import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.AddPartitions;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
@@ -71,19 +71,19 @@ final class BackupOperator {
   }
 
   private @Nullable String tryBackup() {
-      long startNanos = environment.getNowNanos();
-      boolean hadFaults = cluster.getNetwork().hasFaults;
-      try {
-        String id = backups.createNextBackup(new Access()).id();
-        startNanosById.put(id, startNanos);
-        endNanosById.put(id, environment.getNowNanos());
-        backups.deleteOldBackups(new Access(), KEPT_BACKUP_COUNT);
-        return id;
-      } catch (PawlException e) {
-        Client.requireExpected("a backup", e.toFailure());
-        Invariant.PROGRESS.require(hadFaults, "a backup failed without a fault: %s", e);
-        return null;
-      }
+    long startNanos = environment.getNowNanos();
+    boolean hadFaults = cluster.getNetwork().hasFaults;
+    try {
+      String id = backups.createNextBackup(new Access()).id();
+      startNanosById.put(id, startNanos);
+      endNanosById.put(id, environment.getNowNanos());
+      backups.deleteOldBackups(new Access(), KEPT_BACKUP_COUNT);
+      return id;
+    } catch (PawlException e) {
+      Client.requireExpected("a backup", e.toFailure());
+      Invariant.PROGRESS.require(hadFaults, "a backup failed without a fault: %s", e);
+      return null;
+    }
   }
 
   /** A restore then gives a stream that was in every partition more slices. */

@@ -1,13 +1,13 @@
 package dev.pawl.verify.simulation.modes;
 
-import dev.pawl.protocol.CatalogRequest.ExportCatalog;
-import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Output;

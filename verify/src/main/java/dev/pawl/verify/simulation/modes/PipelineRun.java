@@ -1,10 +1,5 @@
 package dev.pawl.verify.simulation.modes;
 
-import dev.pawl.verify.simulation.cluster.Scenario;
-import dev.pawl.protocol.NodeRequest.GetClusterStatus;
-import dev.pawl.protocol.frames.Frames;
-import dev.pawl.protocol.ClusterStatus;
-import dev.pawl.protocol.values.ClusterFeature;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -13,13 +8,18 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
+import dev.pawl.verify.simulation.cluster.Scenario;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.FaultInjector;
 import dev.pawl.verify.simulation.driver.Operator;
@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * Most seeds have cycles, and a backlog quota of a few messages.
  *
  * <p>With a restore, backups are taken under the faults, and nothing is read meanwhile. The tenant
- * is then replaced by one of its backups, and that by its own in more partitions, and every message is sent again. The results must be
- * those of a run with no restore.
+ * is then replaced by one of its backups, and that by its own in more partitions, and every message
+ * is sent again. The results must be those of a run with no restore.
  */
 public final class PipelineRun {
   static final String TENANT = "tenant";
