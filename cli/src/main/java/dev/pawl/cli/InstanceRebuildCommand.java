@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "rebuild",
     description =
-        "Recomputes states from their retained inputs with the current version, and emits nothing.")
+        "Recomputes states from their retained inputs and dead letters with the current version, and emits nothing.")
 final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
   @Option(names = "--dry-run", description = "Shows what would change, and replaces nothing.")
   private boolean isDryRun;
@@ -99,7 +99,9 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
   }
 
   private void reportResult(RebuildResult result, Printer printer, Progress progress) {
-    if (result instanceof Rebuilt rebuilt && isDryRun && rebuilt.isChanged()) {
+    if (result instanceof Rebuilt rebuilt
+        && isDryRun
+        && (rebuilt.isChanged() || rebuilt.removedDeadLetterCount() > 0)) {
       printer.printRow(Rows.describeRebuilt(rebuilt));
     } else if (result instanceof NotRebuilt refusal && !refusal.isAborted()) {
       Failure failure = refusal.failure();
@@ -116,6 +118,18 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
                 .formatted(summary.changedCount(), summary.rebuiltCount(), name)
             : "Rebuilt %,d instances of %s, of which %,d changed."
                 .formatted(summary.rebuiltCount(), name, summary.changedCount());
+    if (summary.removedDeadLetterCount() > 0) {
+      sentence +=
+          " It %s %,d dead letters, with no output."
+              .formatted(
+                  isDryRun ? "would apply and remove" : "applied and removed",
+                  summary.removedDeadLetterCount());
+    }
+    if (summary.skippedCount() > 0) {
+      sentence +=
+          " It skipped %,d dead letters that still trap, or timers that were not due."
+              .formatted(summary.skippedCount());
+    }
     if (summary.abortedCount() > 0) {
       sentence +=
           " Another %,d were reset, deleted or replaced meanwhile."

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class BacktestCommandTest extends ClientCommandsTestBase {
@@ -93,6 +99,37 @@ class BacktestCommandTest extends ClientCommandsTestBase {
     run("instance", "replay", module, "bus", "--output-id", id).assertFailure("NOT_FOUND", "truck");
     run("instance", "replay", module, "--output-id", "999-1").assertFailure("NOT_FOUND");
     run("instance", "replay", module, "--output-id", "x").assertFailure("INVALID_ARGUMENT");
+  }
+
+  @Test
+  void rebuildAppliesAndReportsTheDeadLettersOfADeployThatTrapped() throws IOException {
+    sendPayloads("truck", "a", "!b", "c", "?d");
+    deployAppender('#').assertSuccess();
+    String[] command = {"instance", "rebuild", module, "--all", "--since", "1h"};
+
+    assertThat(run(concatenate(command, "--dry-run")).out())
+        .contains("would apply and remove 1 dead letters");
+    JsonNode summary = run(concatenate(command, "--json")).parseRecord();
+
+    assertThat(summary.get("removed_dead_letter_count").asInt()).isOne();
+    assertThat(getState("truck")).isEqualTo("a!bc?d");
+    assertThat(run("dead-letter", "list", stream, "--json").parseRows()).isEmpty();
+  }
+
+  /** On empty input, {@code jq -e} of release 1.6 succeeds, as this stand-in always does. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void documentedDeployGateHasTheStatusOfAFailedBacktest(int backtestStatus) throws Exception {
+    Matcher gate =
+        Pattern.compile("To stop a deploy.*?```sh\n(.*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(Path.of("../docs/backtests.md")));
+    assertThat(gate.find()).isTrue();
+    String script =
+        "pawl() { return %d; }; jq() { true; }; %s".formatted(backtestStatus, gate.group(1));
+
+    Process shell = new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).start();
+
+    assertThat(shell.waitFor()).isEqualTo(backtestStatus);
   }
 
   @Test

@@ -10,10 +10,17 @@ import dev.pawl.protocol.PartitionRequest.Rebuilt;
  * @param changedCount those of the {@code rebuiltCount} that got another state or other timers
  * @param abortedCount those that were reset, deleted or replaced meanwhile, and so need no rebuild
  * @param failedCount those that could not be rebuilt for any other reason
+ * @param removedDeadLetterCount the dead letters whose inputs the new states include
+ * @param skippedCount the sum of {@link Rebuilt#skippedCount}
  */
 public record RebuildSummary(
-    long rebuiltCount, long changedCount, long abortedCount, long failedCount) {
-  public static final RebuildSummary EMPTY = new RebuildSummary(0, 0, 0, 0);
+    long rebuiltCount,
+    long changedCount,
+    long abortedCount,
+    long failedCount,
+    long removedDeadLetterCount,
+    long skippedCount) {
+  public static final RebuildSummary EMPTY = new RebuildSummary(0, 0, 0, 0, 0, 0);
 
   public RebuildSummary add(RebuildResult result) {
     if (result instanceof Rebuilt rebuilt) {
@@ -21,10 +28,17 @@ public record RebuildSummary(
           rebuiltCount + 1,
           changedCount + (rebuilt.isChanged() ? 1 : 0),
           abortedCount,
-          failedCount);
+          failedCount,
+          removedDeadLetterCount + rebuilt.removedDeadLetterCount(),
+          skippedCount + rebuilt.skippedCount());
     }
-    return ((NotRebuilt) result).isAborted()
-        ? new RebuildSummary(rebuiltCount, changedCount, abortedCount + 1, failedCount)
-        : new RebuildSummary(rebuiltCount, changedCount, abortedCount, failedCount + 1);
+    boolean isAborted = ((NotRebuilt) result).isAborted();
+    return new RebuildSummary(
+        rebuiltCount,
+        changedCount,
+        abortedCount + (isAborted ? 1 : 0),
+        failedCount + (isAborted ? 0 : 1),
+        removedDeadLetterCount,
+        skippedCount);
   }
 }

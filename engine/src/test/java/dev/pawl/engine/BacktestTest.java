@@ -17,8 +17,10 @@ import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.NewTrap;
 import dev.pawl.protocol.PartitionRequest.OutputDifference;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.SkippedInstance;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayList;
@@ -239,6 +241,64 @@ class BacktestTest {
     assertThat(refusing.counts)
         .extracting(BacktestCounts::instanceCount, BacktestCounts::skippedInstanceCount)
         .containsExactly(0L, 1L);
+  }
+
+  @Test
+  void givesAnEarlierFileTheLayoutThatItHad() {
+    fixture.send(1, "k", "append a; hash");
+    module.deployDeclared("append U", true, new StateVersions(2, 1));
+    fixture.send(1, "k", "append b");
+    markStartTime();
+    fixture.send(1, "k", "hash");
+
+    assertThat(runBacktest("log deployed").findings)
+        .containsExactly("k skipped: GENERATION_MISMATCH");
+    assertThat(runBacktest("log new").findings).isEmpty();
+  }
+
+  @Test
+  void givesAnUndeclaredFileTheLayoutFromBeforeARunningRollout() {
+    fixture.send(1, "k", "append a");
+    markStartTime();
+    fixture.send(1, "k", "hash");
+    module.deployDeclared("append U", true, new StateVersions(2, 1));
+    module.setRollout(new Rollout(2, 1, 1, Rollout.State.RUNNING, null));
+
+    assertThat(runBacktest("log new").findings).isEmpty();
+  }
+
+  @Test
+  void findsNoDifferenceAfterADestinationIsRemovedOrCreatedAgain() {
+    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
+    module.deployDeclared("send next a log", false, null);
+    fixture.send(1, "k", "append a; $version");
+    fixture.runTurns(10);
+    fixture.changeCatalog(catalog -> catalog.removeStream(FakeCatalog.NEXT_STREAM_ID));
+
+    assertThat(runBacktest("send next a log").findings).isEmpty();
+    assertThat(module.rebuildInstance("k")).isInstanceOf(Rebuilt.class);
+    // The name of the removed stream is not known, so any other may be the same one.
+    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.LAST_STREAM_ID));
+    assertThat(runBacktest("send last a log").findings).isEmpty();
+    assertThat(runBacktest("send last b log").findings).hasSize(2);
+  }
+
+  @Test
+  void reportsASkippedInstanceOnceThroughNewLeaders() {
+    List.of("a", "b").forEach(key -> fixture.send(1, key, "append a"));
+    markStartTime();
+    fixture.call(new ChangeInstance(1, "m", "b", Change.DELETE, null));
+    fixture.send(1, "a", "append a");
+    IntStream.range(0, 6).forEach(_ -> fixture.send(1, "b", "$version"));
+    BacktestClient backtest = new BacktestClient("$trap bug; burn 90000000", (byte) 2, (byte) 1);
+    while (backtest.findings.isEmpty()) {
+      assertThat(backtest.readPage()).isTrue();
+    }
+
+    fixture.restart();
+
+    assertThat(backtest.readAllPages().findings).containsOnlyOnce("a skipped: CALLBACK_TRAPPED");
+    assertThat(backtest.counts.skippedInstanceCount()).isOne();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.pawl.protocol.node.Definitions;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -77,8 +78,13 @@ final class FakeCatalog implements Definitions {
     define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
   }
 
+  /** Adds the module, or replaces the one with its name. */
   void setModule(int streamId, ModuleDefinition module) {
-    define(streamId, false, List.of(module));
+    List<ModuleDefinition> modules = new ArrayList<>(findStream(streamId).modules());
+    modules.removeIf(other -> other.name().equals(module.name()));
+    modules.add(module);
+    modules.sort(Comparator.comparing(ModuleDefinition::name));
+    define(streamId, false, modules);
   }
 
   void setRollout(int streamId, Rollout rollout) {

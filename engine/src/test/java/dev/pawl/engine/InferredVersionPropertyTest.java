@@ -20,10 +20,11 @@ import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -62,10 +63,13 @@ class InferredVersionPropertyTest {
             "resubmitted");
   }
 
-  /** An instance of the model, with the inputs that it has applied since {@code start}. */
+  /** An instance of the model, with the inputs that it has had since {@code start}. */
   private static final class ExpectedInstance {
     final State start;
-    final List<String> inputs = new ArrayList<>();
+
+    /** In order of arrival. The value is false while the input is a dead letter. */
+    final Map<String, Boolean> isAppliedByInput = new LinkedHashMap<>();
+
     State state;
 
     ExpectedInstance(State start) {
@@ -224,7 +228,9 @@ class InferredVersionPropertyTest {
         ExpectedInstance instance =
             instancesByKey.computeIfAbsent(key, _ -> new ExpectedInstance(new State("", layout)));
         instance.state = new State(instance.state.text() + suffix, layout);
-        instance.inputs.add(input);
+        instance.isAppliedByInput.put(input, true);
+      } else if (instancesByKey.containsKey(key)) {
+        instancesByKey.get(key).isAppliedByInput.put(input, false);
       }
       return suffix != null;
     }
@@ -288,20 +294,30 @@ class InferredVersionPropertyTest {
       int target = getTargetNumber(key);
       int layout = model.getLayout(target);
       List<String> suffixes =
-          instance.inputs.stream()
+          instance.isAppliedByInput.keySet().stream()
               .map(input -> model.getBinary(target).computeSuffix("$previous", input))
+              .filter(Objects::nonNull)
               .toList();
+      boolean isTrapping = suffixes.size() < instance.isAppliedByInput.size();
+      boolean wouldLoseInput = isTrapping && instance.isAppliedByInput.containsValue(true);
       if (module.rebuildInstance(key) instanceof Rebuilt rebuilt) {
+        assertThat(wouldLoseInput).isFalse();
         State start = model.convertState(instance.start, target);
-        assertThat(start.layout()).isEqualTo(layout);
-        instance.state = new State(start.text() + String.join("", suffixes), layout);
-        assertThat(rebuilt.after().state()).asString(UTF_8).isEqualTo(instance.state.text());
+        instance.state = new State(start.text() + String.join("", suffixes), start.layout());
+        if (instance.isAppliedByInput.isEmpty()) {
+          // Without a callback, the state converts when it is read.
+          assertThat(fixture.getState(key)).isEqualTo(instance.state.text());
+        } else {
+          assertThat(start.layout()).isEqualTo(layout);
+          assertThat(rebuilt.after().state()).asString(UTF_8).isEqualTo(instance.state.text());
+        }
         assertThat(rebuilt.inputCount()).isEqualTo(suffixes.size());
+        instance.isAppliedByInput.replaceAll((_, _) -> !isTrapping);
         countOutcome("rebuilt");
       } else {
         boolean needsConversion =
             !instance.start.text().isEmpty() && instance.start.layout() != layout;
-        assertThat(needsConversion || suffixes.contains(null)).isTrue();
+        assertThat(needsConversion || wouldLoseInput).isTrue();
         countOutcome("rebuild refused");
       }
     }

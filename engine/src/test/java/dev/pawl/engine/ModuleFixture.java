@@ -1,11 +1,17 @@
 package dev.pawl.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.control.catalog.InferredLayouts;
 import dev.pawl.control.catalog.LayoutRules;
 import dev.pawl.control.catalog.VersionRetention;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.BacktestFinding;
+import dev.pawl.protocol.PartitionRequest.BacktestModule;
+import dev.pawl.protocol.PartitionRequest.BacktestPage;
+import dev.pawl.protocol.PartitionRequest.CandidateCode;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.MigrateInstances;
 import dev.pawl.protocol.PartitionRequest.MigrationCounts;
@@ -21,6 +27,7 @@ import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.api.StateVersions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,11 +36,18 @@ final class ModuleFixture {
   static final int MODULE_ID = 100;
 
   private final PartitionFixture partition;
-  private ModuleDefinition module = new ModuleDefinition(MODULE_ID, "m", List.of());
+  private ModuleDefinition module;
   private int lostNumber;
+  private long lastCodeId;
 
   ModuleFixture(PartitionFixture partition) {
+    this(partition, MODULE_ID, "m");
+  }
+
+  /** For a further module of the stream. */
+  ModuleFixture(PartitionFixture partition, int id, String name) {
     this.partition = partition;
+    module = new ModuleDefinition(id, name, List.of());
   }
 
   ModuleDefinition getDefinition() {
@@ -161,6 +175,40 @@ final class ModuleFixture {
     return page.results().getFirst();
   }
 
+  /** Rebuilds all instances with the current configuration. 0 stands for no start time. */
+  List<RebuildResult> rebuildInstances(long sinceMillis) {
+    return readResults(
+        new RebuildInstances(1, module.name(), null, false)
+            .withConfig(RebuildConfig.CURRENT)
+            .withSinceMillis(sinceMillis));
+  }
+
+  List<RebuildResult> readResults(RebuildInstances request) {
+    List<RebuildResult> results = new ArrayList<>();
+    byte[] pageToken = Bytes.EMPTY;
+    do {
+      RebuildPage page = partition.call(request.withPageToken(pageToken));
+      results.addAll(page.results());
+      pageToken = page.nextPageToken();
+    } while (pageToken.length > 0);
+    return results;
+  }
+
+  /** {@code layouts} is empty, or has the current and the oldest state version of the script. */
+  List<BacktestFinding> backtestScript(String script, long sinceMillis, byte... layouts) {
+    CandidateCode code = new CandidateCode(script.getBytes(UTF_8), layouts);
+    BacktestModule request =
+        new BacktestModule(
+            1, module.name(), module.id(), sinceMillis, ++lastCodeId, code, Bytes.EMPTY);
+    List<BacktestFinding> findings = new ArrayList<>();
+    do {
+      BacktestPage page = partition.call(request);
+      findings.addAll(page.findings());
+      request = request.createNext(page, code);
+    } while (request.pageToken().length > 0);
+    return findings;
+  }
+
   private int getNextNumber() {
     return module.versions().isEmpty()
         ? 1
@@ -170,7 +218,7 @@ final class ModuleFixture {
   private void addCheckedVersion(Version version) {
     ModuleDefinition next = appendVersion(version);
     if (LayoutRules.needsCounts(next)) {
-      var request = new GetModuleUsage(List.of(new ModuleId(1, MODULE_ID)));
+      var request = new GetModuleUsage(List.of(new ModuleId(1, module.id())));
       LayoutRules.requireAccepted(
           next, partition.call(request).modules().getFirst().versions(), "t1/s/m");
     }

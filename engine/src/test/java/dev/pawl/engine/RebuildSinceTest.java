@@ -10,9 +10,11 @@ import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
@@ -224,6 +226,66 @@ class RebuildSinceTest {
     module.deployDeclared("log", false, new StateVersions(2, 2));
     assertThat(((NotRebuilt) rebuildSince("k").getFirst()).failure().message())
         .contains("layout 1");
+  }
+
+  @Test
+  void convertsWithTheRecordedTimeRandomValuesAndConfiguration() {
+    fixture.send(1, "k", "append old");
+    expireHistory();
+    fixture.advanceMillis(5_000);
+    module.deployDeclared("append $config; random; timer 1 3000", true, new StateVersions(2, 1));
+    module.setConfig("first");
+    Instance converted = fixture.getInstance("k");
+    module.setConfig("second");
+    RebuildInstances request =
+        new RebuildInstances(1, "m", "k", false).withSinceMillis(sinceMillis);
+
+    assertThat(((NotRebuilt) module.readResults(request).getFirst()).failure().code())
+        .isEqualTo(ErrorCode.CONFIRMATION_REQUIRED);
+    assertThat(module.readResults(request.withConfig(RebuildConfig.RECORDED)))
+        .singleElement()
+        .isInstanceOf(Rebuilt.class);
+
+    assertThat(fixture.getInstance("k").state()).isEqualTo(converted.state());
+    assertThat(fixture.getInstance("k").timers()).isEqualTo(converted.timers());
+  }
+
+  @Test
+  void leavesAnIdleInstanceToConvertLive() {
+    fixture.send(1, "k", "append old");
+    expireHistory();
+    module.deployDeclared("append U; emit converted", true, new StateVersions(2, 1));
+
+    assertThat(((Rebuilt) rebuildSince("k").getFirst()).isChanged()).isFalse();
+
+    assertThat(fixture.getState("k")).isEqualTo("oldU");
+    assertThat(fixture.readOutputs()).containsExactly("converted");
+  }
+
+  @Test
+  void refusesAVersionThatSendsToAMissingStream() {
+    fixture.send(1, "k", "append a; $version");
+    deployVersion("send nowhere k log");
+
+    assertThat(((NotRebuilt) module.rebuildInstance("k")).failure().toString())
+        .contains("CALLBACK_TRAPPED", "nowhere");
+  }
+
+  @Test
+  void historyCheckChangesNothingAndFailsLikeTheRebuild() {
+    long earlierMillis = fixture.epochMillis;
+    fixture.advanceMillis(10);
+    expireHistory();
+    fixture.send(1, "k", "append a; $version");
+    deployVersion("append fix");
+    RebuildInstances request = new RebuildInstances(1, "m", null, false);
+
+    assertThat(module.readResults(request.withSinceMillis(sinceMillis).createHistoryCheck()))
+        .isEmpty();
+    assertThatThrownBy(
+            () -> module.readResults(request.withSinceMillis(earlierMillis).createHistoryCheck()))
+        .hasMessageContaining("history_start");
+    assertThat(fixture.getState("k")).isEqualTo("a+");
   }
 
   @Test

@@ -250,20 +250,23 @@ class RebuildTest {
     deployVersion("log fixed");
     fixture.call(new ResubmitDeadLetter(1, fixture.listDeadLetters().getFirst().sequence(), false));
 
-    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("acb");
+    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("abc");
   }
 
   /** The timer appends a T, and traps at 5 s. A message at 4 s leaves it as it is. */
   @ParameterizedTest
   @CsvSource({
-    "3000, true",
-    "3000, false",
-    "5000, true",
-    "7000, true",
-    "7000, false",
-    "60000, true"
+    "3000, true, aTb",
+    "3000, false, aTb",
+    "5000, true, abT",
+    "5000, false, abT",
+    "7000, true, abT",
+    "7000, false, abT",
+    "60000, true, abT",
+    "60000, false, abT"
   })
-  void trappedTimerRunsOnlyWhenItIsResubmitted(int newDelayMillis, boolean isResubmittedFirst) {
+  void trappedTimerRunsOnceAtTheCurrentVersionsDeadline(
+      int newDelayMillis, boolean isResubmittedFirst, String expectedState) {
     ModuleFixture module = new ModuleFixture(fixture);
     module.deployBinary("timer 100 5000", false);
     fixture.send(1, "k", "append a; $version; timer 1 900000");
@@ -275,15 +278,15 @@ class RebuildTest {
     var resubmission =
         new ResubmitDeadLetter(1, fixture.listDeadLetters().getFirst().sequence(), false);
 
-    if (!isResubmittedFirst) {
-      rebuildInstance("k");
+    if (isResubmittedFirst) {
+      fixture.call(resubmission);
     }
-    fixture.call(resubmission);
-    assertThat(fixture.getState("k")).isEqualTo("abT");
+    rebuildInstance("k");
+    assertThat(fixture.listDeadLetters()).isEmpty();
     rebuildInstance("k");
     fixture.advanceMillis(60_000);
 
-    assertThat(fixture.getState("k")).isEqualTo("abT");
+    assertThat(fixture.getState("k")).isEqualTo(expectedState);
   }
 
   @Test
@@ -311,11 +314,11 @@ class RebuildTest {
     fixture.advanceMillis(6_000);
     module.deployBinary("timer 100 3000", false);
 
-    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("aTb");
+    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("aTbT");
   }
 
   @Test
-  void refusesIfATimerThatTheCopyHasFiredTrapsMeanwhile() {
+  void removesTheDeadLetterOfATimerThatTheCopyHasFiredAndThatTrapsMeanwhile() {
     ModuleFixture module = new ModuleFixture(fixture);
     module.deployBinary("size 65536; timer 100 5000", false);
     fixture.send(1, "k", "append a; $version");
@@ -327,12 +330,12 @@ class RebuildTest {
     fixture.advanceMillis(2_000);
     fixture.replica.isHistoryPaused = false;
 
-    assertThat(awaitFailure(client).message()).contains("trapped during the rebuild");
-    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("a");
+    assertThat(((Rebuilt) client.readAllPages().getFirst()).removedDeadLetterCount()).isOne();
+    assertThat(fixture.listDeadLetters()).isEmpty();
   }
 
   @Test
-  void takesKeysWithManyTrappedTimersInSeveralBatches() {
+  void skipsAnyNumberOfTimersThatStillTrap() {
     Map<String, Integer> roundCountsByKey = Map.of("a", 1_100, "b", 1_100, "c", 2_100, "d", 1);
     String script =
         IntStream.rangeClosed(1, 16)
@@ -355,7 +358,7 @@ class RebuildTest {
                 result instanceof Rebuilt rebuilt
                     ? rebuilt.skippedCount()
                     : ((NotRebuilt) result).failure().code())
-        .containsExactly(17_600L, 17_600L, ErrorCode.TOO_LARGE, 16L);
+        .containsExactly(17_600L, 17_600L, 33_600L, 16L);
   }
 
   @Test

@@ -96,6 +96,11 @@ final class ScriptedGuests
   }
 
   @Override
+  public String findSha256(int tenantId, long codeId) {
+    return candidatesById.get(codeId).upgradeScript();
+  }
+
+  @Override
   public GuestModule findModule(int tenantId, long codeId) {
     return candidatesById.get(codeId);
   }

@@ -359,7 +359,11 @@ class VersionPropertyTest {
     private void rebuildInstance(String key) {
       if (entriesByKey.containsKey(key) && module.rebuildInstance(key) instanceof Rebuilt rebuilt) {
         entriesByKey.put(key, parseState(rebuilt.after().state()));
-        assertThat(getLayout(key)).isEqualTo(getTargetBinary(key).layout());
+        if (rebuilt.inputCount() > 0) {
+          assertThat(getLayout(key)).isEqualTo(getTargetBinary(key).layout());
+        }
+        // A state without a callback converts when it is read.
+        readInstance(key);
         countOutcome("rebuilt");
       }
     }

@@ -365,7 +365,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       byte[] pageToken,
       int moduleId,
       RebuildConfig config,
-      long sinceMillis)
+      long sinceMillis,
+      boolean isHistoryCheck)
       implements PartitionRequest<RebuildPage> {
     public RebuildInstances(
         int streamId,
@@ -378,23 +379,68 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       this(streamId, module, key, isDryRun, pageToken, moduleId, config, 0);
     }
 
+    public RebuildInstances(
+        int streamId,
+        String module,
+        @Nullable String key,
+        boolean isDryRun,
+        byte[] pageToken,
+        int moduleId,
+        RebuildConfig config,
+        long sinceMillis) {
+      this(streamId, module, key, isDryRun, pageToken, moduleId, config, sinceMillis, false);
+    }
+
     public RebuildInstances(int streamId, String module, @Nullable String key, boolean isDryRun) {
       this(streamId, module, key, isDryRun, Bytes.EMPTY, UNCHECKED, RebuildConfig.UNSPECIFIED);
     }
 
     public RebuildInstances withConfig(RebuildConfig newConfig) {
       return new RebuildInstances(
-          streamId, module, key, isDryRun, pageToken, moduleId, newConfig, sinceMillis);
+          streamId,
+          module,
+          key,
+          isDryRun,
+          pageToken,
+          moduleId,
+          newConfig,
+          sinceMillis,
+          isHistoryCheck);
     }
 
     public RebuildInstances withSinceMillis(long newSinceMillis) {
       return new RebuildInstances(
-          streamId, module, key, isDryRun, pageToken, moduleId, config, newSinceMillis);
+          streamId,
+          module,
+          key,
+          isDryRun,
+          pageToken,
+          moduleId,
+          config,
+          newSinceMillis,
+          isHistoryCheck);
     }
 
     public RebuildInstances withPageToken(byte[] newPageToken) {
       return new RebuildInstances(
-          streamId, module, key, isDryRun, newPageToken, moduleId, config, sinceMillis);
+          streamId,
+          module,
+          key,
+          isDryRun,
+          newPageToken,
+          moduleId,
+          config,
+          sinceMillis,
+          isHistoryCheck);
+    }
+
+    /**
+     * Returns a request that only fails if the history does not reach {@code sinceMillis}. Release
+     * 0.3.0 answers it with a whole dry run.
+     */
+    public RebuildInstances createHistoryCheck() {
+      return new RebuildInstances(
+          streamId, module, null, true, Bytes.EMPTY, moduleId, config, sinceMillis, true);
     }
   }
 
@@ -442,20 +488,23 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * An instance just before and just after its rebuild. In a dry run, both have one generation.
    *
    * @param inputCount the messages and timers that ran again
-   * @param skippedCount those that had become dead letters, and timers that were not due with this
-   *     version
+   * @param skippedCount the dead letters on which this version traps too, and timers that were not
+   *     due with it
    * @param wasChangedEarlier whether an earlier leader changed it in this rebuild, and could not
    *     answer. {@code before} is then the instance before the repetition.
+   * @param removedDeadLetterCount the dead letters that the rebuild has removed, or would, because
+   *     its result includes their inputs
    */
   record Rebuilt(
       Instance before,
       Instance after,
       long inputCount,
       long skippedCount,
-      boolean wasChangedEarlier)
+      boolean wasChangedEarlier,
+      long removedDeadLetterCount)
       implements RebuildResult {
     public Rebuilt(Instance before, Instance after, long inputCount, long skippedCount) {
-      this(before, after, inputCount, skippedCount, false);
+      this(before, after, inputCount, skippedCount, false, 0);
     }
 
     /** Returns whether the rebuild has changed the state or the timers. */

@@ -15,6 +15,9 @@ public interface CandidateModules {
 
   boolean hasCode(int tenantId, long codeId);
 
+  /** Returns that of the binary, or null unless the module is loaded. */
+  @Nullable String findSha256(int tenantId, long codeId);
+
   /**
    * Returns null unless the module is loaded. Throws a {@link PawlException} if its load failed.
    */

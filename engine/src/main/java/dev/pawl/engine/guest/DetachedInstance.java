@@ -8,7 +8,6 @@ import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.protocol.PartitionRequest.Timer;
-import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.sandbox.api.GuestModule;
@@ -128,22 +127,6 @@ public final class DetachedInstance {
   /** Returns the timers in the form that {@link Timers} describes. */
   public byte[] getEncodedTimers() {
     return timers;
-  }
-
-  /**
-   * Removes the timer {@code id} if it is due at {@code timeMillis}, and returns whether it was.
-   */
-  public boolean removeDueTimer(int id, long timeMillis) {
-    int lastOffset = timers.length - Timers.TIMER_BYTES;
-    for (int offset = 0; offset <= lastOffset; offset += Timers.TIMER_BYTES) {
-      if (Bytes.getInt(timers, offset) == id
-          && Bytes.getLong(timers, offset + Integer.BYTES) <= timeMillis) {
-        System.arraycopy(timers, lastOffset, timers, offset, Timers.TIMER_BYTES);
-        timers = Arrays.copyOf(timers, lastOffset);
-        return true;
-      }
-    }
-    return false;
   }
 
   public List<Timer> getTimers() {

@@ -36,15 +36,10 @@ final class Backtest {
     Task.Progress progress = batch.runStep(stream, module, code);
     if (progress != Task.Progress.DONE) {
       return progress;
-    } else if (!takeFindings()) {
-      return Task.Progress.DONE;
     }
     BacktestedInstance finished = batch.findFirstCopy();
     if (finished != null) {
-
-      counts = counts.add(finished.getReport().getCounts());
-      token = token.withLastKey(finished.getKey());
-      batch.removeCopy(finished);
+      finished.getReport().markComplete();
     } else if (batch.hasOmittedKeys()) {
       batch = batchFactory.apply(token);
     } else {
@@ -53,10 +48,16 @@ final class Backtest {
     return isFinished ? Task.Progress.DONE : Task.Progress.YIELDED;
   }
 
-  /** Moves the first copy's findings to the page, and returns whether that still has room. */
+  /**
+   * Moves the first copy's findings to the page, and returns whether that still has room. The page
+   * with a key's last finding also ends that key, so a restart from its token repeats no skip.
+   */
   private boolean takeFindings() {
     BacktestedInstance copy = batch.findFirstCopy();
-    while (copy != null && pageBytes < Rebuild.PAGE_BYTES) {
+    if (copy == null) {
+      return pageBytes < Rebuild.PAGE_BYTES;
+    }
+    while (pageBytes < Rebuild.PAGE_BYTES) {
       BacktestFinding finding = batch.pollFinding(copy);
       if (finding == null) {
         break;
@@ -64,6 +65,11 @@ final class Backtest {
       findings.add(finding);
       pageBytes += finding.getSizeBytes();
       token = token.withPartialKey(copy.getKey(), copy.getReport().getReportedCount());
+    }
+    if (copy.getReport().isFullyReported()) {
+      counts = counts.add(copy.getReport().getCounts());
+      token = token.withLastKey(copy.getKey());
+      batch.removeCopy(copy);
     }
     return pageBytes < Rebuild.PAGE_BYTES;
   }

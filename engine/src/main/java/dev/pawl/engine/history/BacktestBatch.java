@@ -6,19 +6,16 @@ import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.DetachedRunner;
-import dev.pawl.engine.guest.RecordedRouter;
-import dev.pawl.engine.guest.SendTraps;
 import dev.pawl.engine.history.BacktestedInstance.Step;
+import dev.pawl.engine.history.copies.CopyRouter;
+import dev.pawl.engine.history.copies.PastInstance;
+import dev.pawl.engine.history.copies.RecordedHolds;
 import dev.pawl.engine.log.HistoryEvent;
-import dev.pawl.engine.log.Route;
-import dev.pawl.engine.log.Router;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.BacktestFinding;
-import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.StateVersions;
-import dev.pawl.sandbox.api.Trap;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -41,6 +38,7 @@ final class BacktestBatch {
   private final HistoryScope scope;
   private final BacktestToken token;
   private final long lastIndex;
+  private final RecordedHolds holds;
   private final SequencedMap<String, BacktestedInstance> copiesByKey = new LinkedHashMap<>();
   private @Nullable RewindLoader loader;
   private @Nullable BatchHistory history;
@@ -62,6 +60,7 @@ final class BacktestBatch {
     this.directory = directory;
     this.scope = scope;
     this.token = token;
+    holds = new RecordedHolds(scope.streamId());
     lastIndex = Math.clamp(token.lastIndex(), 1, services.proposeAndGetLastIndex());
     loader =
         new RewindLoader(services, scope, Rewind.WriteRule.UNDO, MAX_BYTES * 3 / 4)
@@ -103,23 +102,28 @@ final class BacktestBatch {
     for (Rewind rewind : finished.getRewinds()) {
       BacktestReport report = new BacktestReport(rewind.getKey(), directory);
       report.omitFindings(rewind.getKey().equals(token.partialKey()) ? token.partialCount() : 0);
-      copiesByKey.put(rewind.getKey(), new BacktestedInstance(rewind.getKey(), report));
+      copiesByKey.put(
+          rewind.getKey(), new BacktestedInstance(module.getId(), rewind.getKey(), report, holds));
     }
     hasOmittedKeys = finished.hasOmittedKeys();
     StartSearch search =
-        new StartSearch(scope, finished.getRewinds(), services.proposeAndGetLastIndex(), MAX_BYTES);
+        new StartSearch(
+            scope,
+            module.getDefinition(),
+            copiesByKey.keySet(),
+            finished.getRewinds(),
+            services.proposeAndGetLastIndex(),
+            MAX_BYTES);
     history =
         new BatchHistory(
-            services,
-            scope,
-            copiesByKey.keySet(),
-            search.ignoreTrappedTimers(),
-            ended -> startCopies(ended, module));
+            services, scope, copiesByKey.keySet(), search, ended -> startCopies(ended, module));
     history.endAt(lastIndex);
     loader = null;
   }
 
   private void startCopies(StartSearch search, ActiveModule module) {
+    holds.addAll(search.getHolds());
+    sizeBytes += holds.getSizeBytes();
     while (copiesByKey.size() > search.getIncludedKeyCount()) {
       copiesByKey.pollLastEntry();
       hasOmittedKeys = true;
@@ -168,26 +172,12 @@ final class BacktestBatch {
             .runCallback(
                 code,
                 copy.getInstance(),
-                step.invocation().setRouter(createRouter(stream, step)),
+                step.invocation().setRouter(new CopyRouter(directory, stream, step.recorded())),
                 result -> {
                   copy.onResult(step, result, layouts);
                   sizeBytes += copy.getSizeBytes() - startSizeBytes;
                 });
     return true;
-  }
-
-  /** Repeats the traps of hop counts, which the history has only as those. */
-  private Router createRouter(ActiveStream stream, Step step) {
-    return (streamName, _) -> {
-      if (step.recorded() != null && step.recorded().isTrapped()) {
-        new RecordedRouter(step.recorded().effects()).repeatTrap(streamName);
-      }
-      StreamDefinition destination = directory.findByName(stream, streamName);
-      if (destination == null) {
-        throw new Trap(SendTraps.describeMissingStream(streamName));
-      }
-      return new Route(destination.id(), 0, 0);
-    };
   }
 
   private void truncateToLimit() {

@@ -2,6 +2,7 @@ package dev.pawl.engine.history;
 
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.history.copies.CallbackOutput;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.protocol.Failure;
@@ -34,6 +35,7 @@ final class BacktestReport {
   private long totalFuel;
   private long maxFuel;
   private boolean isSkipped;
+  private boolean isComplete;
 
   BacktestReport(String key, StreamDirectory directory) {
     this.key = key;
@@ -81,6 +83,14 @@ final class BacktestReport {
         added.add(output);
       }
     }
+    // A stream that was removed and created again has another id.
+    added.removeIf(
+        output ->
+            recorded.stream()
+                .filter(it -> it.hasRemovedDestination(directory) && it.hasKeyAndPayloadOf(output))
+                .findFirst()
+                .map(recorded::remove)
+                .isPresent());
     unchangedCount += tested.size() - added.size();
     removedCount += recorded.size();
     addedCount += added.size();
@@ -101,9 +111,18 @@ final class BacktestReport {
 
   /** Ends the report. */
   void skipInstance(Failure failure) {
-    isSkipped = true;
+    isSkipped = isComplete = true;
     omittedCount = 0;
     addFinding(new SkippedInstance(key, failure));
+  }
+
+  /** Notes that the instance has had all of its callbacks. */
+  void markComplete() {
+    isComplete = true;
+  }
+
+  boolean isFullyReported() {
+    return isComplete && findings.isEmpty();
   }
 
   private void addFinding(BacktestFinding finding) {

@@ -9,9 +9,11 @@ import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.RequestGuard;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.memory.NodeMemory;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.BacktestCounts;
 import dev.pawl.protocol.PartitionRequest.BacktestModule;
 import dev.pawl.protocol.PartitionRequest.BacktestPage;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.frames.RecordCodec;
 import dev.pawl.sandbox.api.GuestModule;
 import java.util.Arrays;
@@ -80,7 +82,7 @@ final class BacktestRequests {
       directory.getCandidates().addCode(target.tenant().getId(), request.codeId(), request.code());
     }
     if (request.pageToken().length == 0) {
-      replyEmptyPage(call, target, request.codeId(), createToken(module).encode());
+      replyEmptyPage(call, target, request.codeId(), createToken(target, module).encode());
       return;
     }
     HistoryScope scope =
@@ -89,15 +91,24 @@ final class BacktestRequests {
     requestQueue.submit(WaitingWork.Kind.BACKTESTS, call, target, page::runStep);
   }
 
-  private BacktestToken createToken(ActiveModule module) {
+  private BacktestToken createToken(ActiveStream stream, ActiveModule module) {
     return new BacktestToken(
         random.nextLong(),
         services.proposeAndGetLastIndex(),
-        services.log().readTimeMillis(),
-        module.getDefinition().getCurrentVersion().layout(),
+        services.log().readTimerHorizonMillis(stream.id()),
+        getInheritedLayout(module.getDefinition()),
         null,
         null,
         0);
+  }
+
+  /** The layout that a running rollout introduces is not the module's until it is promoted. */
+  private static int getInheritedLayout(ModuleDefinition module) {
+    Rollout rollout = module.findRunningRollout();
+    return (rollout == null
+            ? module.getCurrentVersion()
+            : module.getVersion(rollout.previousVersion()))
+        .layout();
   }
 
   private void replyEmptyPage(Call call, ActiveStream stream, long codeId, byte[] pageToken) {
@@ -178,7 +189,7 @@ final class BacktestRequests {
     private Task.Progress advanceBacktest(ActiveStream stream, long nowNanos) {
       ActiveModule module = stream.getModule(moduleName, id.scope().moduleId());
       GuestModule code = directory.getCandidates().findModule(stream.tenant().getId(), id.codeId());
-      OpenBacktest open = code == null ? null : findOrOpenBacktest(nowNanos);
+      OpenBacktest open = code == null ? null : findOrOpenBacktest(module, nowNanos);
       if (code == null || open == null) {
         if (nowNanos < deadlineNanos) {
           return Task.Progress.BLOCKED;
@@ -205,8 +216,18 @@ final class BacktestRequests {
       return Task.Progress.DONE;
     }
 
+    /** A binary that has been deployed keeps the layout that it had, as in a rollback. */
+    private int getUndeclaredLayout(ActiveModule module) {
+      String sha256 = directory.getCandidates().findSha256(id.scope().tenantId(), id.codeId());
+      return module.getDefinition().versions().reversed().stream()
+          .filter(version -> version.sha256().equals(sha256))
+          .findFirst()
+          .map(ModuleDefinition.Version::layout)
+          .orElse(token.layout());
+    }
+
     /** Returns null while the tenant has no room for another backtest. */
-    private @Nullable OpenBacktest findOrOpenBacktest(long nowNanos) {
+    private @Nullable OpenBacktest findOrOpenBacktest(ActiveModule module, long nowNanos) {
       OpenBacktest open = backtestsById.get(id);
       if (open != null && Arrays.equals(open.expectedToken, pageToken)) {
         return open;
@@ -214,7 +235,9 @@ final class BacktestRequests {
       dropBacktest(id);
       HistoryScope scope = id.scope();
       Backtest backtest =
-          new Backtest(token, next -> new BacktestBatch(services, directory, scope, next));
+          new Backtest(
+              token.withLayout(getUndeclaredLayout(module)),
+              next -> new BacktestBatch(services, directory, scope, next));
       if (memory.tryAcquireRebuildBytes(
           scope.tenantId(), RebuildRequests.REBUILD_BYTES, nowNanos)) {
         backtestsById.put(id, new OpenBacktest(backtest, services.createGuard(), pageToken, call));

@@ -1,10 +1,15 @@
 package dev.pawl.engine.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.history.copies.DerivedSeeds;
+import dev.pawl.engine.history.copies.PastInstance;
+import dev.pawl.engine.history.copies.RecordedHolds;
+import dev.pawl.engine.history.copies.RecordedTimers;
+import dev.pawl.engine.history.copies.RecordedTimers.Firing;
+import dev.pawl.engine.history.copies.ResolvedTraps;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.Origin;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
@@ -13,14 +18,11 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.StateVersions;
 import java.time.Instant;
-import java.util.zip.CRC32C;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,29 +33,21 @@ final class BacktestedInstance {
   /** A callback of the tested code, and the recorded one that it is compared with. */
   record Step(Invocation invocation, @Nullable RecordedCallback recorded) {}
 
-  private static final int MAX_AVOIDED_TRAP_COUNT = 32_768;
-
   private final String key;
   private final BacktestReport report;
-  private final RecordedTimers recordedTimers = new RecordedTimers();
-
-  /** A hash of each input that became a dead letter, and that the tested code has applied. */
-  private final LongArrayList avoidedTrapHashes = new LongArrayList(0, -1);
-
+  private final RecordedTimers recordedTimers;
+  private final ResolvedTraps resolvedTraps = new ResolvedTraps();
+  private final DerivedSeeds seeds;
   private DetachedInstance instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
-  private @Nullable DerivedSeeds seeds;
   private @Nullable HistoryEvent pendingEvent;
   private int layout;
-
-  /** Of the last callback. */
-  private long timeMillis;
 
   /** Unrecorded timers fire if they are due before this time. */
   private long horizonMillis;
 
-  private int unrecordedFiringCount;
-
-  BacktestedInstance(String key, BacktestReport report) {
+  BacktestedInstance(int moduleId, String key, BacktestReport report, RecordedHolds holds) {
+    recordedTimers = new RecordedTimers(holds);
+    seeds = new DerivedSeeds(moduleId, key);
     this.key = key;
     this.report = report;
   }
@@ -61,9 +55,7 @@ final class BacktestedInstance {
   void start(PastInstance past, ActiveModule module) {
     instance = new DetachedInstance(past.image().state(), past.image().timers());
     recordedTimers.setTimers(past.image().timers());
-    seeds = new DerivedSeeds(past.location());
     layout = past.findLayout(module);
-    timeMillis = past.timeMillis();
   }
 
   /** Takes the instance's next event. The caller then runs all of {@link #pollStep}. */
@@ -89,46 +81,40 @@ final class BacktestedInstance {
     } else if (instance.isEmpty()) {
       layout = layouts.current();
     }
-    Timer timer = recordedTimers.findUnrecordedTimer(instance, /* isFiringNext= */ false);
-    long firingMillis =
-        timer == null ? Long.MAX_VALUE : Math.max(timer.deadlineMillis(), timeMillis + 1);
-    if (timer != null && firingMillis < horizonMillis) {
+    RecordedCallback recorded = pendingEvent instanceof RecordedCallback next ? next : null;
+    Firing firing = recordedTimers.findFiring(instance, horizonMillis, recorded);
+    if (firing != null) {
       return layout == layouts.current()
-          ? planFiring(timer, firingMillis)
-          : planConversion(layouts, firingMillis, null);
-    }
-    if (pendingEvent instanceof RecordedCallback recorded && layout != layouts.current()) {
-      boolean isUpgrade = recorded.invocation().getCallback() == Callback.UPGRADE;
-      if (isUpgrade) {
-        takePendingEvent();
-      }
-      return planConversion(layouts, horizonMillis, isUpgrade ? recorded : null);
-    }
-    return switch (takePendingEvent()) {
-      case RecordedCallback recorded -> planRepetition(recorded);
-      case Start start -> {
+          ? planFiring(firing)
+          : planConversion(layouts, firing.timeMillis(), null);
+    } else if (recorded == null) {
+      if (pendingEvent instanceof Start start && start.origin() != Origin.CREATION) {
         applyWrite(start, module);
-        yield null;
       }
-      case null, default -> null;
-    };
-  }
-
-  private @Nullable HistoryEvent takePendingEvent() {
-    HistoryEvent event = pendingEvent;
-    pendingEvent = null;
-    if (event != null) {
-      recordedTimers.applyEvent(event);
+      pendingEvent = null;
+      return null;
     }
-    return event;
+    long timeMillis = recorded.invocation().getTimeMillis();
+    if (layout != layouts.current() && recorded.invocation().getCallback() != Callback.UPGRADE) {
+      return planConversion(layouts, timeMillis, null);
+    }
+    pendingEvent = null;
+    recordedTimers.applyCallback(recorded);
+    return layout == layouts.current()
+        ? planRepetition(recorded)
+        : planConversion(layouts, timeMillis, recorded);
   }
 
-  /** A put keeps the timers. The tested code need not have deleted an instance that was created. */
+  /** A put keeps the timers. */
   private void applyWrite(Start start, ActiveModule module) {
-    if (start.origin() != Origin.CREATION) {
-      byte[] timers = start.origin() == Origin.PUT ? instance.getEncodedTimers() : start.timers();
-      instance = new DetachedInstance(start.state(), timers);
-      layout = module.getUpgradePlan().getLayout(start.moduleVersion());
+    byte[] timers = start.origin() == Origin.PUT ? instance.getEncodedTimers() : start.timers();
+    instance = new DetachedInstance(start.state(), timers);
+    layout = module.getUpgradePlan().getLayout(start.moduleVersion());
+    recordedTimers.setTimers(start.timers());
+    recordedTimers.advanceTo(start.timeMillis());
+    if (start.origin() == Origin.REBUILD) {
+      // Its state lacks the input of each dead letter that it has left.
+      resolvedTraps.clear();
     }
   }
 
@@ -145,19 +131,19 @@ final class BacktestedInstance {
                   layout, Instant.ofEpochMilli(atMillis), layouts.oldest(), layouts.current()));
       return null;
     }
+    recordedTimers.advanceTo(atMillis);
     return createStep(createEvent(Callback.UPGRADE, layout), atMillis, recorded);
   }
 
-  private @Nullable Step planFiring(Timer timer, long firingMillis) {
-    if (++unrecordedFiringCount > RecordedTimers.MAX_UNRECORDED_FIRING_COUNT) {
+  private @Nullable Step planFiring(Firing firing) {
+    if (!recordedTimers.tryAddFiring(firing)) {
       skip(
           ErrorCode.TOO_LARGE,
           "the file sets over %d timers that are not in the instance's history"
               .formatted(RecordedTimers.MAX_UNRECORDED_FIRING_COUNT));
       return null;
     }
-    timeMillis = firingMillis;
-    return createStep(createEvent(Callback.TIMER, timer.id()), firingMillis, null);
+    return createStep(createEvent(Callback.TIMER, firing.timerId()), firing.timeMillis(), null);
   }
 
   private Invocation createEvent(Callback callback, int argument) {
@@ -166,14 +152,19 @@ final class BacktestedInstance {
 
   private @Nullable Step planRepetition(RecordedCallback recorded) {
     Invocation invocation = recorded.invocation();
-    if (!isRepeated(invocation)) {
-      if (invocation.isResubmitted() && !recorded.isTrapped()) {
-        avoidedTrapHashes.removeLong(hashInput(invocation));
-      }
+    long timeMillis = invocation.getTimeMillis();
+    boolean isFiring = RecordedTimers.isFiring(invocation);
+    if (invocation.getCallback() == Callback.UPGRADE
+        || resolvedTraps.consumeResubmission(recorded)
+        || (isFiring && !RecordedTimers.isNextInCopy(invocation, instance))) {
       report.addCallback(invocation, recorded, null);
+      if (isFiring && recorded.isTrapped()) {
+        addResolvedTrap(invocation);
+      }
       return null;
+    } else if (isFiring) {
+      recordedTimers.onFiring(timeMillis);
     }
-    timeMillis = invocation.getTimeMillis();
     // A recorded callback has no trap for a missing on_timer, but the tested code must.
     Invocation copy =
         new Invocation()
@@ -186,25 +177,10 @@ final class BacktestedInstance {
         invocation.isResubmitted() ? copy.markResubmitted() : copy, timeMillis, recorded);
   }
 
-  private boolean isRepeated(Invocation invocation) {
-    if (invocation.getCallback() == Callback.UPGRADE) {
-      return false;
-    } else if (invocation.isResubmitted()) {
-      return !avoidedTrapHashes.contains(hashInput(invocation));
-    }
-    return invocation.isMessage()
-        || instance.getTimers().stream()
-            .anyMatch(
-                timer ->
-                    timer.id() == invocation.getArgument()
-                        && timer.deadlineMillis() <= invocation.getTimeMillis());
-  }
-
   private Step createStep(
       Invocation invocation, long atMillis, @Nullable RecordedCallback recorded) {
     byte[] seed = recorded == null ? Bytes.EMPTY : recorded.invocation().getRecordedSeed();
-    invocation.setRecordedValues(
-        0, atMillis, seed.length == 0 ? requireNonNull(seeds).deriveSeed() : seed);
+    invocation.setRecordedValues(0, atMillis, seed.length == 0 ? seeds.deriveSeed(atMillis) : seed);
     return new Step(invocation.markBacktest(), recorded);
   }
 
@@ -217,21 +193,16 @@ final class BacktestedInstance {
         skip(ErrorCode.CALLBACK_TRAPPED, "on_upgrade traps on the state: " + result.trap());
       }
     } else if (result.trap() == null && step.recorded() != null && step.recorded().isTrapped()) {
-      avoidedTrapHashes.addLong(hashInput(invocation));
-      if (avoidedTrapHashes.size() > MAX_AVOIDED_TRAP_COUNT) {
-        skip(
-            ErrorCode.TOO_LARGE,
-            "over %d of the instance's inputs are dead letters".formatted(MAX_AVOIDED_TRAP_COUNT));
-      }
+      addResolvedTrap(invocation);
     }
   }
 
-  private static long hashInput(Invocation invocation) {
-    CRC32C checksum = new CRC32C();
-    Slice input = invocation.getInput();
-    checksum.update(input.getArray(), input.getOffset(), input.getLength());
-    int prefix = invocation.isMessage() ? ~input.getLength() : invocation.getArgument();
-    return ((long) prefix << Integer.SIZE | checksum.getValue()) & Long.MAX_VALUE;
+  private void addResolvedTrap(Invocation trapped) {
+    if (!resolvedTraps.tryAdd(trapped)) {
+      skip(
+          ErrorCode.TOO_LARGE,
+          "over %d of the instance's inputs are dead letters".formatted(ResolvedTraps.MAX_COUNT));
+    }
   }
 
   private void skip(ErrorCode code, String message) {
@@ -249,7 +220,7 @@ final class BacktestedInstance {
     return Rewind.getKeyBytes(key)
         + report.getSizeBytes()
         + recordedTimers.getSizeBytes()
-        + Long.BYTES * avoidedTrapHashes.size()
+        + resolvedTraps.getSizeBytes()
         + instance.getState().length
         + instance.getEncodedTimers().length;
   }

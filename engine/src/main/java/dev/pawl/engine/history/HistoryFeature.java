@@ -54,6 +54,7 @@ public final class HistoryFeature implements Feature {
             (stream, request, token) ->
                 new Rebuild(
                     services,
+                    loop.directory(),
                     term.readiness(),
                     term.services().get(StorageQuotas.class),
                     instances,
@@ -62,6 +63,7 @@ public final class HistoryFeature implements Feature {
                     request,
                     token));
     term.log().setProposalListener(rebuilds::onProposed);
+    term.log().addDeadLetterListener(rebuilds::onDeadLetterRemoved);
     LeaderHooks hooks = term.hooks();
     hooks.turnEnd.add(rebuilds::dropIdleRebuilds);
     hooks.turnEnd.add(replays::dropIdleReplays);

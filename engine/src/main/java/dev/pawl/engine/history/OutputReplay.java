@@ -7,6 +7,7 @@ import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.execution.DetachedRunner;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.guest.RecordedRouter;
+import dev.pawl.engine.history.copies.PastInstance;
 import dev.pawl.engine.log.EffectComparison;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
@@ -168,13 +169,18 @@ final class OutputReplay implements ReplayRequests.ReplayTask {
     }
     StartSearch startSearch =
         new StartSearch(
-            scope, loader.getRewinds(), services.proposeAndGetLastIndex(), RebuildBatch.MAX_BYTES);
+            scope,
+            module.getDefinition(),
+            Set.of(source.key()),
+            loader.getRewinds(),
+            services.proposeAndGetLastIndex(),
+            RebuildBatch.MAX_BYTES);
     history =
         new BatchHistory(
             services,
             scope,
             Set.of(source.key()),
-            startSearch.ignoreTrappedTimers(),
+            startSearch,
             ended -> rewind = ended.findRewind(source.key()));
     history.endAt(source.location().entryIndex());
     return Task.Progress.YIELDED;

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.instances.InstanceRequests;
 import dev.pawl.engine.instances.InstanceScan;
+import dev.pawl.engine.log.RebuildNote;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
@@ -15,6 +18,7 @@ import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -23,8 +27,10 @@ import dev.pawl.protocol.PartitionRequest.NotRebuilt;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.frames.Etag;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +56,7 @@ final class Rebuild {
   private final StorageQuotas quotas;
   private final InstanceRequests instanceRequests;
   private final HistoryServices services;
+  private final StreamDirectory directory;
   private final HistoryScope scope;
   private final RebuildInstances request;
   private final List<RebuildResult> results = new ArrayList<>();
@@ -63,6 +70,7 @@ final class Rebuild {
   /** It continues after the last key of {@code token}. */
   Rebuild(
       HistoryServices services,
+      StreamDirectory directory,
       LeaderReadiness readiness,
       StorageQuotas quotas,
       InstanceRequests instanceRequests,
@@ -73,6 +81,7 @@ final class Rebuild {
     state = services.state();
     log = services.log();
     scheduler = services.scheduler();
+    this.directory = directory;
     this.readiness = readiness;
     this.quotas = quotas;
     this.instanceRequests = instanceRequests;
@@ -83,7 +92,13 @@ final class Rebuild {
   }
 
   private void startBatch() {
-    batch = new RebuildBatch(services, scope, request.config());
+    batch =
+        new RebuildBatch(
+            services,
+            directory,
+            scope,
+            request.config(),
+            request.isDryRun() ? 0 : token.startIndex());
     String lastKey = token.lastKey();
     scan =
         new InstanceScan(
@@ -94,8 +109,9 @@ final class Rebuild {
             lastKey == null ? null : lastKey.getBytes(UTF_8));
     hasListedAllKeys = false;
     if (scope.hasStartTime()) {
-      loader =
-          new RewindLoader(services, scope, Rewind.WriteRule.STOP, RebuildBatch.MAX_BYTES * 3 / 4);
+      // Without room for a key, the loader only searches the history.
+      int maxBytes = request.isHistoryCheck() ? 0 : RebuildBatch.MAX_BYTES * 3 / 4;
+      loader = new RewindLoader(services, scope, Rewind.WriteRule.STOP, maxBytes);
       loader =
           request.key() == null
               ? loader.selectKeysAfter(lastKey, services.proposeAndGetLastIndex())
@@ -118,8 +134,7 @@ final class Rebuild {
       startBatch();
       return Task.Progress.YIELDED;
     }
-    Task.Progress progress =
-        isPageComplete() ? Task.Progress.DONE : batch.catchUp(stream.tenant(), module);
+    Task.Progress progress = isPageComplete() ? Task.Progress.DONE : batch.catchUp(stream, module);
     return progress == Task.Progress.DONE ? addResults(call, stream, module) : progress;
   }
 
@@ -130,7 +145,7 @@ final class Rebuild {
       return progress;
     }
     batch.addRewinds(current.getRewinds(), module);
-    hasListedAllKeys = !current.hasOmittedKeys();
+    hasListedAllKeys = !current.hasOmittedKeys() || request.isHistoryCheck();
     loader = null;
     return Task.Progress.YIELDED;
   }
@@ -175,6 +190,10 @@ final class Rebuild {
       } else if (batch.planDueTimer(copy, module)) {
         break;
       }
+      Task.Progress search = batch.searchDeadLetters(copy, stream.tenant(), module);
+      if (search != Task.Progress.DONE) {
+        return search;
+      }
       boolean isEmpty = batch.findFailure(copy) == null && copy.getInstance().isEmpty();
       if (scope.hasStartTime() && isEmpty && request.key() != null) {
         InstanceRequests.requireExisting(instance, request.module(), request.key());
@@ -210,18 +229,25 @@ final class Rebuild {
         Instances.exists(instance)
             ? instanceRequests.describe(key, instance)
             : new Instance(copy.getKey(), 0, 0, Bytes.EMPTY, List.of(), Etag.ABSENT);
+    long[] resolvedTrapHashes = copy.getResolvedTraps().listHashes();
+    List<Retained> deadLetters = batch.takeDeadLetters(copy);
     if (request.isDryRun()) {
       // With this etag, the result can be imported in place of the state that it was compared with.
-      return copy.describeResult(
-          before, before.generation(), before.etag(), /* wasChangedEarlier= */ false);
+      return copy.describeResult(before, before.generation(), before.etag(), deadLetters.size());
     }
-    log.appendRebuild(stream, module.getId(), key, instance, copy.getVersion(), copy.getInstance());
+    RebuildNote note =
+        new RebuildNote(copy.findFirstLocation(), resolvedTrapHashes, deadLetters.size());
+    log.appendRebuild(
+        stream, module.getId(), key, instance, copy.getStateVersion(), copy.getInstance(), note);
     byte[] rebuilt = requireNonNull(state.getInstances().find(module.getId(), key));
-    return copy.describeResult(
-        before,
-        state.getPosition(),
-        instanceRequests.describe(key, rebuilt).etag(),
-        token.startIndex() != 0 && copy.wasChangedAfter(token.startIndex()));
+    Rebuilt result =
+        copy.describeResult(
+            before,
+            state.getPosition(),
+            instanceRequests.describe(key, rebuilt).etag(),
+            deadLetters.size());
+    log.appendDeadLetterRemovals(stream, deadLetters);
+    return result;
   }
 
   private @Nullable Failure findRefusal(
@@ -239,9 +265,18 @@ final class Rebuild {
     if (failure != null) {
       return failure;
     }
-    int oldSize = Instances.viewState(instance, new Slice()).getLength();
-    boolean addsState = copy.getInstance().getState().length > oldSize;
-    return quotas.checkPut(stream, !Instances.exists(instance), addsState);
+    if (!copy.getResolvedTraps().isEmpty()
+        && !directory.getDefinitions().isEnabled(ClusterFeature.REBUILT_DEAD_LETTERS)) {
+      return Failure.of(
+          ErrorCode.INVALID_ARGUMENT,
+          "the rebuild would apply dead letters of the instance, which needs cluster version 6; finish the upgrade, or resubmit them first");
+    }
+    DetachedInstance result = copy.getInstance();
+    boolean addsState = result.getState().length > Instances.getStateSize(instance);
+    Failure refusal = quotas.checkPut(stream, !Instances.exists(instance), addsState);
+    return refusal == null && result.getEncodedTimers().length > Instances.getTimersSize(instance)
+        ? quotas.checkAddedTimers(stream.tenant())
+        : refusal;
   }
 
   /** A leader may have replaced an instance, and lost its leadership before it answered. */
@@ -277,8 +312,13 @@ final class Rebuild {
     return other.module().equals(request.module())
         && Objects.equals(other.key(), request.key())
         && other.isDryRun() == request.isDryRun()
+        && other.isHistoryCheck() == request.isHistoryCheck()
         && other.config() == request.config()
         && other.sinceMillis() == request.sinceMillis();
+  }
+
+  void onDeadLetterRemoved(long sequence) {
+    batch.onDeadLetterRemoved(sequence);
   }
 
   void onProposed(long index, byte[] entry) {

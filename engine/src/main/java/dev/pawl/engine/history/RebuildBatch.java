@@ -3,19 +3,20 @@ package dev.pawl.engine.history;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.directory.ActiveModule;
+import dev.pawl.engine.directory.ActiveStream;
+import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.DetachedRunner;
-import dev.pawl.engine.guest.RecordedRouter;
+import dev.pawl.engine.history.copies.CopyRouter;
+import dev.pawl.engine.history.copies.RecordedHolds;
 import dev.pawl.engine.log.HistoryEvent;
-import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.log.Router;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.Retained;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.api.GuestModule;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.util.LinkedHashMap;
@@ -35,9 +36,6 @@ final class RebuildBatch {
   /** Each message that arrives during a rebuild is an event more, so events must be the faster. */
   private static final int EVENTS_PER_STEP = 4;
 
-  /** Accepts every {@code send}, whose message is then discarded like an output. */
-  private static final Router DISCARDING_ROUTER = new RecordedRouter(Bytes.EMPTY);
-
   // A batch gives up after this many new events, and this many more for each older one.
   private static final int MIN_CATCH_UP_EVENT_COUNT = 10_000;
   private static final int CATCH_UP_EVENTS_PER_OLD_EVENT = 4;
@@ -45,7 +43,11 @@ final class RebuildBatch {
   private final HistoryServices services;
   private final HistoryScope scope;
   private final Scheduler scheduler;
+  private final StreamDirectory directory;
   private final RebuildConfig config;
+  private final long startIndex;
+  private final RecordedHolds holds;
+  private final DeadLetterSearch deadLetters;
   private final SequencedMap<String, RebuiltInstance> copiesByKey = new LinkedHashMap<>();
   private @Nullable PlannedCallback plannedCallback;
   private @Nullable BatchHistory history;
@@ -57,9 +59,19 @@ final class RebuildBatch {
 
   private long remainingCatchUpCount;
 
-  private record PlannedCallback(RebuiltInstance copy, Invocation invocation) {}
+  private record PlannedCallback(RebuiltInstance copy, RebuiltInstance.Step step) {}
 
-  RebuildBatch(HistoryServices services, HistoryScope scope, RebuildConfig config) {
+  /** See {@link RebuildToken} for {@code startIndex}. */
+  RebuildBatch(
+      HistoryServices services,
+      StreamDirectory directory,
+      HistoryScope scope,
+      RebuildConfig config,
+      long startIndex) {
+    this.directory = directory;
+    this.startIndex = startIndex;
+    holds = new RecordedHolds(scope.streamId());
+    deadLetters = new DeadLetterSearch(services, scope.streamId(), copiesByKey::get);
     this.services = services;
     this.scope = scope;
     this.config = config;
@@ -68,7 +80,7 @@ final class RebuildBatch {
 
   /** Adds the next key, before the first {@link #catchUp}. */
   void addKey(String key, ActiveModule module) {
-    RebuiltInstance copy = new RebuiltInstance(key, module, config);
+    RebuiltInstance copy = new RebuiltInstance(key, module, config, startIndex, holds);
     copiesByKey.put(key, copy);
     sizeBytes += copy.getSizeBytes();
   }
@@ -76,11 +88,18 @@ final class RebuildBatch {
   /** Adds all keys of a rebuild that has a start time. */
   void addRewinds(List<Rewind> rewinds, ActiveModule module) {
     rewinds.forEach(rewind -> addKey(rewind.getKey(), module));
-    long lastIndex = services.proposeAndGetLastIndex();
-    startHistory(new StartSearch(scope, rewinds, lastIndex, MAX_BYTES), module);
+    startHistory(rewinds, module);
   }
 
-  private void startHistory(StartSearch search, ActiveModule module) {
+  private void startHistory(List<Rewind> rewinds, ActiveModule module) {
+    StartSearch search =
+        new StartSearch(
+            scope,
+            module.getDefinition(),
+            copiesByKey.keySet(),
+            rewinds,
+            services.proposeAndGetLastIndex(),
+            MAX_BYTES);
     history =
         new BatchHistory(
             services, scope, copiesByKey.keySet(), search, ended -> onSearchEnded(ended, module));
@@ -91,10 +110,9 @@ final class RebuildBatch {
   }
 
   /** Takes a step. Returns {@code DONE} if the copies reflect every record of the leader. */
-  Task.Progress catchUp(Tenant tenant, ActiveModule module) {
+  Task.Progress catchUp(ActiveStream stream, ActiveModule module) {
     if (history == null) {
-      long lastIndex = services.proposeAndGetLastIndex();
-      startHistory(new StartSearch(scope, copiesByKey.keySet(), lastIndex), module);
+      startHistory(List.of(), module);
     }
     if (remainingCatchUpCount < 0) {
       throw new PawlException(
@@ -102,7 +120,7 @@ final class RebuildBatch {
           "the rebuild cannot catch up in partition %d, because the tenant's new messages use most of its fuel there; send less, or raise fuel-per-second"
               .formatted(scope.partitionId()));
     }
-    for (int count = 0; count < EVENTS_PER_STEP && scheduler.canRun(tenant); count++) {
+    for (int count = 0; count < EVENTS_PER_STEP && scheduler.canRun(stream.tenant()); count++) {
       if (plannedCallback == null) {
         truncateToLimit();
         HistoryEvent event = requireNonNull(history).pollEvent();
@@ -116,7 +134,7 @@ final class RebuildBatch {
         addEvent(event, module);
       }
       if (plannedCallback != null
-          && runCallback(plannedCallback, tenant, module) == Task.Progress.BLOCKED) {
+          && runCallback(plannedCallback, stream, module) == Task.Progress.BLOCKED) {
         return Task.Progress.BLOCKED;
       }
     }
@@ -124,12 +142,13 @@ final class RebuildBatch {
   }
 
   private void onSearchEnded(StartSearch search, ActiveModule module) {
+    holds.addAll(search.getHolds());
+    sizeBytes += holds.getSizeBytes();
     while (copiesByKey.size() > search.getIncludedKeyCount()) {
       deferLastKey();
     }
     for (RebuiltInstance copy : copiesByKey.values()) {
       int oldSizeBytes = copy.getSizeBytes();
-      copy.setTrappedTimers(search.getTrappedTimers(copy.getKey()));
       Rewind rewind = search.findRewind(copy.getKey());
       if (rewind != null) {
         copy.startFrom(rewind, module);
@@ -149,20 +168,37 @@ final class RebuildBatch {
 
   /** Returns whether a copy that has caught up must first fire a timer, in {@link #catchUp}. */
   boolean planDueTimer(RebuiltInstance copy, ActiveModule module) {
-    boolean isDue = findFailure(copy) == null && copy.advanceTime(services.log().readTimeMillis());
-    if (isDue) {
-      planCallback(copy, module, copy.getSizeBytes());
+    if (findFailure(copy) != null) {
+      return false;
     }
-    return isDue;
+    // A timer that is held now stays in the result, and fires live.
+    copy.advanceTime(services.log().readTimerHorizonMillis(scope.streamId()));
+    planCallback(copy, module, copy.getSizeBytes());
+    return plannedCallback != null;
+  }
+
+  /**
+   * Returns {@code DONE} once {@link #takeDeadLetters} can answer for a copy that has caught up.
+   */
+  Task.Progress searchDeadLetters(RebuiltInstance copy, Tenant tenant, ActiveModule module) {
+    return copy.getResolvedTraps().isEmpty() || findFailure(copy) != null
+        ? Task.Progress.DONE
+        : deadLetters.runStep(tenant, module);
+  }
+
+  /** See {@link DeadLetterSearch#takeDeadLetters}. */
+  List<Retained> takeDeadLetters(RebuiltInstance copy) {
+    return deadLetters.takeDeadLetters(copy);
+  }
+
+  void onDeadLetterRemoved(long sequence) {
+    deadLetters.onDeadLetterRemoved(sequence);
   }
 
   /** Continues with a copy that has changed since it had {@code oldSizeBytes}. */
   private void planCallback(RebuiltInstance copy, ActiveModule module, int oldSizeBytes) {
-    Invocation invocation = copy.pollCallback(module);
-    plannedCallback =
-        invocation == null
-            ? null
-            : new PlannedCallback(copy, invocation.setRouter(DISCARDING_ROUTER));
+    RebuiltInstance.Step step = copy.pollStep(module);
+    plannedCallback = step == null ? null : new PlannedCallback(copy, step);
     sizeBytes += copy.getSizeBytes() - oldSizeBytes;
     if (copy.findFailure() != null) {
       requireNonNull(history).discardKey(copy.getKey());
@@ -176,34 +212,32 @@ final class RebuildBatch {
     planCallback(copy, module, oldSizeBytes);
   }
 
-  private Task.Progress runCallback(PlannedCallback callback, Tenant tenant, ActiveModule module) {
+  private Task.Progress runCallback(
+      PlannedCallback callback, ActiveStream stream, ActiveModule module) {
+    RebuiltInstance.Step step = callback.step();
     RebuiltInstance copy = callback.copy();
     int oldSizeBytes = copy.getSizeBytes();
     GuestModule code;
     try {
-      code =
-          module.findCodeWithConfig(
-              callback.invocation().getModuleVersion(), copy.getConfigVersion());
+      code = module.findCodeWithConfig(step.invocation().getModuleVersion(), step.configVersion());
     } catch (InvalidModuleException e) {
-      copy.onInvalidConfig(e);
+      copy.onInvalidConfig(step, e);
       planCallback(copy, module, oldSizeBytes);
       return Task.Progress.YIELDED;
     }
-    return new DetachedRunner(services.executions(), scheduler, tenant, module)
+    return new DetachedRunner(services.executions(), scheduler, stream.tenant(), module)
         .runCallback(
             code,
             copy.getInstance(),
-            callback.invocation(),
+            step.invocation().setRouter(new CopyRouter(directory, stream, step.recorded())),
             result -> {
-              if (result.trap() != null) {
-                copy.onTrap(callback.invocation(), result.trap());
-              }
+              copy.onResult(step, result.trap());
               planCallback(copy, module, oldSizeBytes);
             });
   }
 
   private void truncateToLimit() {
-    while (sizeBytes > MAX_BYTES) {
+    while (sizeBytes + deadLetters.getSizeBytes() > MAX_BYTES && copiesByKey.size() > 1) {
       deferLastKey();
     }
   }
@@ -226,18 +260,23 @@ final class RebuildBatch {
   /** Returns why a copy that has caught up may not replace its instance, or null. */
   @Nullable Failure findFailure(RebuiltInstance copy) {
     Failure failure = copy.findFailure();
+    if (failure == null && deadLetters.hasTooManyMatches(copy.getKey())) {
+      return RebuiltInstance.TOO_MANY_TRAPS;
+    }
     return failure != null ? failure : requireNonNull(history).findGap(copy.getKey());
   }
 
   void removeCopy(RebuiltInstance copy) {
     copiesByKey.remove(copy.getKey());
     requireNonNull(history).discardKey(copy.getKey());
+    deadLetters.removeKey(copy.getKey());
     sizeBytes -= copy.getSizeBytes();
   }
 
   void onProposed(long index, byte[] entry) {
     if (history != null) {
       history.onProposed(index, entry);
+      holds.addEntry(entry);
     }
   }
 }

@@ -135,6 +135,10 @@ final class RebuildRequests {
     }
   }
 
+  void onDeadLetterRemoved(long sequence) {
+    rebuildsById.values().forEach(open -> open.rebuild.onDeadLetterRemoved(sequence));
+  }
+
   void dropIdleRebuilds() {
     if (!rebuildsById.isEmpty()) {
       long nowNanos = scheduler.getNowNanos();

@@ -6,12 +6,21 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.directory.UpgradePlan;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.history.copies.DerivedSeeds;
+import dev.pawl.engine.history.copies.PastInstance;
+import dev.pawl.engine.history.copies.RecordedHolds;
+import dev.pawl.engine.history.copies.RecordedTimers;
+import dev.pawl.engine.history.copies.RecordedTimers.Firing;
+import dev.pawl.engine.history.copies.ResolvedTraps;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.Image;
+import dev.pawl.engine.log.HistoryEvent.Location;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
+import dev.pawl.engine.log.HistoryEvent.Origin;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.RebuildNote;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.protocol.ErrorCode;
@@ -21,6 +30,7 @@ import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PartitionRequest.VersionUsage;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.sandbox.api.Callback;
 import dev.pawl.sandbox.api.InvalidModuleException;
 import java.time.Instant;
@@ -30,45 +40,65 @@ import org.jspecify.annotations.Nullable;
 
 /** One instance of a {@link RebuildBatch}. It decides which callbacks each recorded event needs. */
 final class RebuiltInstance {
+  /**
+   * A callback of the copy.
+   *
+   * @param configVersion the version whose configuration it gets
+   * @param recorded the callback that it repeats, or null
+   */
+  record Step(Invocation invocation, int configVersion, @Nullable RecordedCallback recorded) {}
+
+  static final Failure TOO_MANY_TRAPS =
+      Failure.of(
+          ErrorCode.TOO_LARGE,
+          "over %d of the instance's inputs have trapped; resubmit them, and choose a later time with --since"
+              .formatted(ResolvedTraps.MAX_COUNT));
+
   /** Also covers the key's entries in the maps of the batch and its history. */
   private static final int OVERHEAD_BYTES = 512;
 
   private final String key;
   private final int version;
   private final RebuildConfig config;
-  private final RecordedTimers recordedTimers = new RecordedTimers();
+  private final RecordedTimers recordedTimers;
+  private final ResolvedTraps resolvedTraps = new ResolvedTraps();
+  private final DerivedSeeds seeds;
+
+  /** The entries after this one may have the same rebuild, by an earlier leader. */
+  private final long startIndex;
+
   private @Nullable DetachedInstance instance;
   private @Nullable Failure failure;
-  private @Nullable DerivedSeeds seeds;
-  private @Nullable HistoryEvent pendingEvent;
+  private @Nullable RecordedCallback pendingEvent;
+
+  /** That of the first event after the starting state. */
+  private @Nullable Location firstLocation;
 
   /** The version whose layout the state has. */
   private int stateVersion;
 
   private int stateLayout;
+  private boolean isStarted;
   private boolean isRewound;
-
-  /** The version whose configuration the planned callback gets. */
-  private int configVersion;
-
-  /** Of the last callback. */
-  private long timeMillis;
 
   /** Unrecorded timers fire if they are due before this time. */
   private long horizonMillis;
 
-  private int unrecordedFiringCount;
+  private long firstResolvedTrapMillis = Long.MAX_VALUE;
   private long inputCount;
-
-  /** The entry of the last rebuild that has changed the instance, or 0. */
-  private long lastChangeIndex;
-
   private long skippedCount;
+  private boolean wasChangedEarlier;
+  private long earlierRemovedCount;
 
-  RebuiltInstance(String key, ActiveModule module, RebuildConfig config) {
+  /** {@code startIndex} is the partition's last entry at the rebuild's start, or 0 if unknown. */
+  RebuiltInstance(
+      String key, ActiveModule module, RebuildConfig config, long startIndex, RecordedHolds holds) {
+    recordedTimers = new RecordedTimers(holds);
     this.config = config;
     this.key = key;
+    this.startIndex = startIndex == 0 ? Long.MAX_VALUE : startIndex;
     version = getTargetVersion(module);
+    seeds = new DerivedSeeds(module.getId(), key);
   }
 
   /** Returns false if a rollout has reached the key since this copy began. */
@@ -78,18 +108,6 @@ final class RebuiltInstance {
 
   private int getTargetVersion(ActiveModule module) {
     return module.getTargetVersion(encodeKey());
-  }
-
-  /** Takes {@link StartSearch#getTrappedTimers}, before the first event. */
-  void setTrappedTimers(Set<Timer> timers) {
-    if (timers.size() > StartSearch.MAX_TRAPPED_TIMER_COUNT) {
-      refuse(
-          ErrorCode.TOO_LARGE,
-          "over %d of the instance's timers have trapped"
-              .formatted(StartSearch.MAX_TRAPPED_TIMER_COUNT));
-    } else {
-      recordedTimers.setTrappedTimers(timers);
-    }
   }
 
   /** Takes the result of the instance's rewind, before the first event. */
@@ -106,35 +124,54 @@ final class RebuiltInstance {
   private void start(PastInstance past, ActiveModule module) {
     instance = new DetachedInstance(past.image().state(), past.image().timers());
     recordedTimers.setTimers(past.image().timers());
-    seeds = new DerivedSeeds(past.location());
+    isStarted = true;
     stateVersion = past.isEmpty() ? version : past.image().moduleVersion();
     stateLayout = past.findLayout(module);
-    timeMillis = past.timeMillis();
   }
 
-  /** Takes the instance's next event. The caller then runs all of {@link #pollCallback}. */
+  /** Takes the instance's next event. The caller then runs all of {@link #pollStep}. */
   void addEvent(HistoryEvent event, ActiveModule module) {
+    boolean isCreation = event instanceof Start start && start.origin() == Origin.CREATION;
+    if (firstLocation == null && (isStarted || isCreation)) {
+      firstLocation = event.location();
+    }
     switch (event) {
-      case Start first when seeds == null ->
-          start(new PastInstance(first, first.location()), module);
+      case Start first when !isStarted -> start(new PastInstance(first, first.location()), module);
       // A callback had deleted the instance, which the current version need not have done.
-      case Start later when isRewound && later.origin() == HistoryEvent.Origin.CREATION -> {}
-      case Start later when later.origin() != HistoryEvent.Origin.REBUILD ->
+      case Start _ when isRewound && isCreation -> {}
+      case Start later when later.origin() != Origin.REBUILD ->
           refuse(
               ErrorCode.GENERATION_MISMATCH,
               "the instance was reset, deleted or replaced during the rebuild");
-      case Start earlierRebuild -> {
-        if (isChange(earlierRebuild)) {
-          lastChangeIndex = earlierRebuild.location().entryIndex();
-        }
-        pendingEvent = earlierRebuild;
-        horizonMillis = earlierRebuild.timeMillis();
-      }
+      case Start earlierRebuild -> addEarlierRebuild(earlierRebuild);
       case RecordedCallback callback -> {
         pendingEvent = callback;
         horizonMillis = callback.invocation().getTimeMillis();
       }
       case MissingInput _ -> throw new IllegalArgumentException("cannot run " + event);
+    }
+  }
+
+  /** The copy discards the result of {@code rebuild}, and so must cover all of its inputs. */
+  private void addEarlierRebuild(Start rebuild) {
+    recordedTimers.setTimers(rebuild.timers());
+    RebuildNote note = rebuild.note();
+    if (rebuild.location().entryIndex() > startIndex) {
+      wasChangedEarlier |= isChange(rebuild);
+      earlierRemovedCount += note == null ? 0 : note.removedDeadLetterCount();
+    }
+    if (note == null) {
+      return;
+    } else if (note.firstLocation() != null
+        && note.firstLocation().isBefore(requireNonNull(firstLocation))) {
+      refuse(
+          ErrorCode.GENERATION_MISMATCH,
+          "the instance was rebuilt from an earlier state during the rebuild");
+    } else if (!Arrays.stream(note.resolvedTrapHashes()).allMatch(resolvedTraps::remove)) {
+      refuse(
+          ErrorCode.CALLBACK_TRAPPED,
+          "version %d traps on an input that the instance's rebuild of %s has applied"
+              .formatted(version, Instant.ofEpochMilli(rebuild.timeMillis())));
     }
   }
 
@@ -149,146 +186,149 @@ final class RebuiltInstance {
     return Set.copyOf(Timers.toList(Slice.of(timers)));
   }
 
-  boolean wasChangedAfter(long index) {
-    return lastChangeIndex > index;
+  /** Lets time pass after the last event. The caller then runs all of {@link #pollStep}. */
+  void advanceTime(long untilMillis) {
+    horizonMillis = untilMillis;
   }
 
-  /** Lets time pass after the last event, and returns whether that has made a callback due. */
-  boolean advanceTime(long nowMillis) {
-    horizonMillis = nowMillis;
-    return stateVersion != version || findDueTimer() != null;
-  }
-
-  /** Returns the next callback to run on {@link #getInstance}, or null if none is due. */
-  @Nullable Invocation pollCallback(ActiveModule module) {
+  /**
+   * Returns the next callback to run on {@link #getInstance}, or null if none is due. As on the
+   * live path, a state converts just before its first callback, and stays unconverted without one.
+   */
+  @Nullable Step pollStep(ActiveModule module) {
+    UpgradePlan.Convert conversion = failure == null ? adoptVersions(module) : null;
     if (failure != null) {
       return null;
-    } else if (stateVersion != version) {
-      return planConversion(module);
     }
-    Timer timer = findDueTimer();
-    if (timer != null) {
-      return planFiring(timer, module);
-    }
-    HistoryEvent event = pendingEvent;
-    pendingEvent = null;
-    if (event instanceof RecordedCallback callback && mayHaveFiredTrappedTimer(callback)) {
-      refuse(
-          ErrorCode.CALLBACK_TRAPPED,
-          "timer %d of the instance trapped during the rebuild; run the rebuild again"
-              .formatted(callback.invocation().getArgument()));
+    RecordedCallback recorded = pendingEvent;
+    Firing firing = recordedTimers.findFiring(getInstance(), horizonMillis, recorded);
+    if (firing != null) {
+      int liveVersion = module.findVersionAt(firing.timeMillis(), version);
+      return conversion == null
+          ? planFiring(firing, liveVersion, module)
+          : planConversion(conversion, firing.timeMillis(), liveVersion, null, module);
+    } else if (recorded == null) {
       return null;
-    } else if (event != null) {
-      recordedTimers.applyEvent(event);
     }
-    return event instanceof RecordedCallback callback ? planRepetition(callback, module) : null;
+    Invocation invocation = recorded.invocation();
+    boolean isUpgrade = invocation.getCallback() == Callback.UPGRADE;
+    if (conversion == null || isUpgrade) {
+      pendingEvent = null;
+      recordedTimers.applyCallback(recorded);
+    }
+    if (conversion != null) {
+      return planConversion(
+          conversion,
+          invocation.getTimeMillis(),
+          invocation.getModuleVersion(),
+          isUpgrade ? recorded : null,
+          module);
+    }
+    return isUpgrade ? null : planRepetition(recorded, module);
   }
 
-  /** The search knows only the traps before it, so the copy may have fired a later one's timer. */
-  private boolean mayHaveFiredTrappedTimer(RecordedCallback callback) {
-    return unrecordedFiringCount > 0
-        && callback.isTrapped()
-        && isFiring(callback.invocation())
-        && !recordedTimers.willTrap(callback.invocation().getArgument());
-  }
-
-  private static boolean isFiring(Invocation invocation) {
-    return invocation.getCallback() == Callback.TIMER && !invocation.isResubmitted();
-  }
-
-  /** A state that was put or rewound has the layout of the version that it was on. */
-  private @Nullable Invocation planConversion(ActiveModule module) {
-    UpgradePlan plan = module.getUpgradePlan(version);
-    UpgradePlan.Step step =
-        stateLayout == VersionUsage.UNKNOWN_LAYOUT
-            ? new UpgradePlan.Stay()
-            : stateVersion == 0 && stateLayout == plan.getLayout(version)
-                ? new UpgradePlan.Adopt(version)
-                : plan.getNextStep(stateVersion, stateLayout, stateVersion);
-    switch (step) {
-      case UpgradePlan.Stay _ ->
+  /** Passes the state to later versions of its layout. Returns the conversion that must follow. */
+  private UpgradePlan.@Nullable Convert adoptVersions(ActiveModule module) {
+    while (stateVersion != version) {
+      UpgradePlan plan = module.getUpgradePlan(version);
+      UpgradePlan.Step step =
+          getInstance().isEmpty() || (stateVersion == 0 && stateLayout == plan.getLayout(version))
+              ? new UpgradePlan.Adopt(version)
+              : stateLayout == VersionUsage.UNKNOWN_LAYOUT
+                  ? new UpgradePlan.Stay()
+                  : plan.getNextStep(stateVersion, stateLayout, stateVersion);
+      switch (step) {
+        case UpgradePlan.Stay _ -> {
           refuse(
               ErrorCode.HISTORY_EXPIRED,
               "the instance starts from a state of layout %d, which no on_upgrade converts to that of version %d"
                   .formatted(stateLayout, version));
-      case UpgradePlan.Adopt(int next) -> {
-        stateVersion = next;
-        stateLayout = plan.getLayout(next);
-      }
-      case UpgradePlan.Convert(int next, int argument) -> {
-        stateVersion = next;
-        stateLayout = plan.getLayout(next);
-        configVersion = next;
-        return createInvocation(Callback.UPGRADE, argument);
+          return null;
+        }
+        case UpgradePlan.Adopt(int next) -> setStateVersion(next, module);
+        case UpgradePlan.Convert conversion -> {
+          return conversion;
+        }
       }
     }
-    return pollCallback(module);
+    return null;
   }
 
-  private @Nullable Timer findDueTimer() {
-    boolean isFiringNext =
-        pendingEvent instanceof RecordedCallback callback && isFiring(callback.invocation());
-    Timer timer = recordedTimers.findUnrecordedTimer(getInstance(), isFiringNext);
-    return timer != null && getFiringMillis(timer) < horizonMillis ? timer : null;
+  private void setStateVersion(int next, ActiveModule module) {
+    stateVersion = next;
+    stateLayout = module.getUpgradePlan(version).getLayout(next);
   }
 
-  private long getFiringMillis(Timer timer) {
-    return Math.max(timer.deadlineMillis(), timeMillis + 1);
+  /** A binary from before declared layouts may convert in several steps, with earlier versions. */
+  private @Nullable Step planConversion(
+      UpgradePlan.Convert conversion,
+      long timeMillis,
+      int liveVersion,
+      @Nullable RecordedCallback recorded,
+      ActiveModule module) {
+    setStateVersion(conversion.version(), module);
+    recordedTimers.advanceTo(timeMillis);
+    Invocation invocation =
+        new Invocation().setEvent(Callback.UPGRADE, conversion.argument(), encodeKey());
+    return createStep(invocation, timeMillis, liveVersion, recorded, module);
   }
 
-  private @Nullable Invocation planFiring(Timer timer, ActiveModule module) {
-    if (++unrecordedFiringCount > RecordedTimers.MAX_UNRECORDED_FIRING_COUNT) {
+  private @Nullable Step planFiring(Firing firing, int liveVersion, ActiveModule module) {
+    if (!recordedTimers.tryAddFiring(firing)) {
       refuse(
           ErrorCode.TOO_LARGE,
           "version %d sets over %d timers that are not in the instance's history"
               .formatted(version, RecordedTimers.MAX_UNRECORDED_FIRING_COUNT));
       return null;
     }
-    timeMillis = getFiringMillis(timer);
-    return selectConfig(module, module.findVersionAt(timeMillis, version))
-        ? createInvocation(Callback.TIMER, timer.id())
-        : null;
+    Invocation invocation =
+        new Invocation().setEvent(Callback.TIMER, firing.timerId(), encodeKey());
+    return createStep(invocation, firing.timeMillis(), liveVersion, null, module);
   }
 
-  private Invocation createInvocation(Callback callback, int argument) {
-    return new Invocation()
-        .setEvent(callback, argument, encodeKey())
-        .setRecordedValues(stateVersion, timeMillis, deriveSeed());
-  }
-
-  /** A recorded firing consumes the copy's timer if that is due, or if the firing trapped. */
-  private @Nullable Invocation planRepetition(RecordedCallback recorded, ActiveModule module) {
+  private @Nullable Step planRepetition(RecordedCallback recorded, ActiveModule module) {
     Invocation invocation = recorded.invocation();
-    if (invocation.getCallback() == Callback.UPGRADE) {
-      return null; // The copy has had the layout of its version from the start.
-    }
-    long dueMillis = recorded.isTrapped() ? Long.MAX_VALUE : invocation.getTimeMillis();
-    boolean isTimerNotDue =
-        isFiring(invocation) && !getInstance().removeDueTimer(invocation.getArgument(), dueMillis);
-    if (isTimerNotDue || recorded.isTrapped()) {
-      skippedCount++;
+    long timeMillis = invocation.getTimeMillis();
+    if (resolvedTraps.consumeResubmission(recorded)) {
       return null;
+    } else if (RecordedTimers.isFiring(invocation)) {
+      if (!RecordedTimers.isNextInCopy(invocation, getInstance())) {
+        skippedCount++;
+        addResolvedTrap(recorded);
+        return null;
+      }
+      recordedTimers.onFiring(timeMillis);
     }
-    inputCount++;
-    timeMillis = invocation.getTimeMillis();
-    byte[] seed = invocation.getRecordedSeed();
-    return selectConfig(module, invocation.getModuleVersion())
-        ? invocation.setRecordedValues(version, timeMillis, seed.length == 0 ? deriveSeed() : seed)
-        : null;
+    return createStep(invocation, timeMillis, invocation.getModuleVersion(), recorded, module);
   }
 
   /**
-   * Chooses the configuration of a callback that ran, or would have, on {@code recordedVersion}.
-   * Returns false if it has refused the instance.
+   * Returns null if it has refused the instance.
+   *
+   * @param liveVersion the version on which the callback ran, or would have
    */
-  private boolean selectConfig(ActiveModule module, int recordedVersion) {
-    configVersion = version;
+  private @Nullable Step createStep(
+      Invocation invocation,
+      long timeMillis,
+      int liveVersion,
+      @Nullable RecordedCallback recorded,
+      ActiveModule module) {
+    byte[] seed = recorded == null ? Bytes.EMPTY : recorded.invocation().getRecordedSeed();
+    invocation.setRecordedValues(
+        stateVersion, timeMillis, seed.length == 0 ? seeds.deriveSeed(timeMillis) : seed);
+    int configVersion =
+        stateVersion == version ? selectConfigVersion(module, liveVersion) : stateVersion;
+    return failure == null ? new Step(invocation, configVersion, recorded) : null;
+  }
+
+  /** Refuses the instance if the request leaves the choice open, or the choice is not retained. */
+  private int selectConfigVersion(ActiveModule module, int recordedVersion) {
     if (config == RebuildConfig.CURRENT || recordedVersion == version) {
-      return true;
+      return version;
     }
     String recordedSha256 = module.findConfigSha256(recordedVersion);
     if (recordedSha256 != null && recordedSha256.equals(module.findConfigSha256(version))) {
-      return true;
+      return version;
     } else if (config == RebuildConfig.UNSPECIFIED) {
       refuse(
           ErrorCode.CONFIRMATION_REQUIRED,
@@ -304,38 +344,68 @@ final class RebuiltInstance {
           "the instance ran on version %d, whose configuration is no longer retained"
               .formatted(recordedVersion));
     }
-    configVersion = recordedVersion;
-    return failure == null;
+    return recordedVersion;
   }
 
-  void onInvalidConfig(InvalidModuleException error) {
+  void onInvalidConfig(Step step, InvalidModuleException error) {
     refuse(
         ErrorCode.INVALID_MODULE,
         "version %d does not load with the configuration of version %d: %s"
-            .formatted(version, configVersion, error.getMessage()));
+            .formatted(version, step.configVersion(), error.getMessage()));
   }
 
-  /** A callback that drew no random value has no recorded seed. Every rebuild derives the same. */
-  private byte[] deriveSeed() {
-    return requireNonNull(seeds).deriveSeed();
+  /** Only an input that is a dead letter may trap: a state without any other would lose it. */
+  void onResult(Step step, @Nullable String trap) {
+    Invocation invocation = step.invocation();
+    RecordedCallback recorded =
+        invocation.getCallback() == Callback.UPGRADE ? null : step.recorded();
+    if (trap == null && recorded != null) {
+      inputCount++;
+      addResolvedTrap(recorded);
+    } else if (trap != null && recorded != null && recorded.isTrapped()) {
+      skippedCount++;
+    } else if (trap != null) {
+      refuse(
+          ErrorCode.CALLBACK_TRAPPED,
+          "version %d traps on the instance's %s of %s: %s"
+              .formatted(
+                  invocation.getModuleVersion(),
+                  ReplayRequests.describeCallback(invocation.getCallback()),
+                  Instant.ofEpochMilli(invocation.getTimeMillis()),
+                  trap));
+    }
   }
 
-  /** The input was acknowledged and is no dead letter, so a state without it would lose it. */
-  void onTrap(Invocation invocation, String reason) {
-    refuse(
-        ErrorCode.CALLBACK_TRAPPED,
-        "version %d traps on the instance's %s of %s: %s"
-            .formatted(
-                invocation.getModuleVersion(),
-                ReplayRequests.describeCallback(invocation.getCallback()),
-                Instant.ofEpochMilli(invocation.getTimeMillis()),
-                reason));
+  /** Takes a recorded callback that has not trapped in the copy. */
+  private void addResolvedTrap(RecordedCallback recorded) {
+    if (!recorded.isTrapped()) {
+      return;
+    }
+    firstResolvedTrapMillis =
+        Math.min(firstResolvedTrapMillis, recorded.invocation().getTimeMillis());
+    if (!resolvedTraps.tryAdd(recorded.invocation())) {
+      refuse(TOO_MANY_TRAPS.code(), TOO_MANY_TRAPS.message());
+    }
+  }
+
+  /** Returns whether the copy has resolved a dead letter's input. An older one is not its own. */
+  boolean hasResolvedTrap(long inputHash, long timeMillis) {
+    return timeMillis >= firstResolvedTrapMillis && resolvedTraps.getCount(inputHash) > 0;
+  }
+
+  ResolvedTraps getResolvedTraps() {
+    return resolvedTraps;
+  }
+
+  @Nullable Location findFirstLocation() {
+    return firstLocation;
   }
 
   /** Ends the rebuild of this instance. */
   private void refuse(ErrorCode code, String message) {
     failure = Failure.of(code, message);
     instance = null;
+    resolvedTraps.clear();
     pendingEvent = null;
   }
 
@@ -345,17 +415,29 @@ final class RebuiltInstance {
 
   /** Describes the result, which has replaced {@code before} as {@code generation}, or would. */
   Rebuilt describeResult(
-      Instance before, long generation, @Nullable String etag, boolean wasChangedEarlier) {
+      Instance before, long generation, @Nullable String etag, int removedDeadLetterCount) {
     Instance after =
         new Instance(
-            key, generation, version, getInstance().getState(), getInstance().getTimers(), etag);
-    return new Rebuilt(before, after, inputCount, skippedCount, wasChangedEarlier);
+            key,
+            generation,
+            stateVersion,
+            getInstance().getState(),
+            getInstance().getTimers(),
+            etag);
+    return new Rebuilt(
+        before,
+        after,
+        inputCount,
+        skippedCount,
+        wasChangedEarlier,
+        earlierRemovedCount + removedDeadLetterCount);
   }
 
   int getSizeBytes() {
     return OVERHEAD_BYTES
         + 2 * key.length()
         + recordedTimers.getSizeBytes()
+        + resolvedTraps.getSizeBytes()
         + (failure == null ? 0 : 2 * failure.message().length())
         + (instance == null ? 0 : instance.getState().length + instance.getEncodedTimers().length);
   }
@@ -372,11 +454,7 @@ final class RebuiltInstance {
     return Slice.of(key.getBytes(UTF_8));
   }
 
-  int getConfigVersion() {
-    return configVersion;
-  }
-
-  int getVersion() {
-    return version;
+  int getStateVersion() {
+    return stateVersion;
   }
 }

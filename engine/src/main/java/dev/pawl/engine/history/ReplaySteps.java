@@ -2,6 +2,7 @@ package dev.pawl.engine.history;
 
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.history.copies.CallbackOutput;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PartitionRequest.StepDetails;

@@ -1,5 +1,6 @@
 package dev.pawl.engine.history;
 
+import dev.pawl.engine.history.copies.PastInstance;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.FullState;
 import dev.pawl.engine.log.HistoryEvent;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A {@link FullState} cannot be undone. The rewind then continues past the time, to the nearest
  * event that has a whole state, and applies the deltas between the two.
+ *
+ * <p>A rebuild's rewind that undoes an earlier rebuild also continues past the time, to where that
+ * one started. Otherwise it would bring back what that one has repaired.
  */
 final class Rewind {
   /** What a rewind does at a put, reset or delete. */
@@ -40,6 +44,24 @@ final class Rewind {
   private static final int OVERHEAD_BYTES = 640;
 
   private static final int MAX_REDO_BYTES = 4 * Limits.MAX_STATE_BYTES;
+
+  /** Precedes all events. It stands for the start of a rebuild that release 0.3.0 has logged. */
+  private static final Location UNKNOWN_START = new Location(0, 0);
+
+  /** An earlier rebuild, with the location of the first event that it covers. */
+  record UndoneRebuild(long timeMillis, Location firstLocation) {
+    /** Returns the one of {@code other} and {@code rebuild} that started first. */
+    static @Nullable UndoneRebuild selectEarliest(@Nullable UndoneRebuild other, Start rebuild) {
+      // Below cluster version 4, which has no replaced states, no rebuild had a start time.
+      Location first =
+          rebuild.note() != null
+              ? rebuild.note().firstLocation()
+              : rebuild.replaced() == null ? null : UNKNOWN_START;
+      return first == null || (other != null && !first.isBefore(other.firstLocation))
+          ? other
+          : new UndoneRebuild(rebuild.timeMillis(), first);
+    }
+  }
 
   private final String key;
   private final long storedIndex;
@@ -56,6 +78,10 @@ final class Rewind {
   private byte[] timers;
   private int version;
   private int upgradedLayout = VersionUsage.UNKNOWN_LAYOUT;
+
+  /** One whose first event the rewind has yet to undo. */
+  private @Nullable UndoneRebuild undoneRebuild;
+
   private @Nullable PastInstance result;
   private @Nullable Failure failure;
 
@@ -80,6 +106,21 @@ final class Rewind {
     version = Instances.getModuleVersion(stored);
   }
 
+  /** Starts a rewind before {@code creation}, which follows the start of {@code rebuild}. */
+  static Rewind continueBefore(Start creation, UndoneRebuild rebuild, ModuleDefinition module) {
+    Rewind rewind =
+        new Rewind(
+            creation.key(),
+            Instances.ABSENT,
+            creation.location().entryIndex(),
+            rebuild.timeMillis(),
+            module,
+            WriteRule.STOP);
+    rewind.location = creation.location();
+    rewind.undoneRebuild = rebuild;
+    return rewind;
+  }
+
   static int getKeyBytes(String key) {
     return OVERHEAD_BYTES + 2 * key.length();
   }
@@ -91,12 +132,10 @@ final class Rewind {
       return;
     }
     try {
-      if (isBeforeStartTime) {
+      if (isBeforeStartTime && undoneRebuild == null) {
         searchWholeState(event);
-      } else if (event instanceof Start start) {
-        undoStart(start);
       } else {
-        undoCheckpoint((MissingInput) event);
+        undoEvent(event, isBeforeStartTime);
       }
     } catch (IllegalStateException e) {
       // An accepted loss may delete an instance with no record.
@@ -104,6 +143,20 @@ final class Rewind {
           Failure.of(
               ErrorCode.HISTORY_DAMAGED,
               "the instance's history does not lead to its state: " + e.getMessage()));
+    }
+  }
+
+  private void undoEvent(HistoryEvent event, boolean isBeforeStartTime) {
+    if (event instanceof Start start) {
+      undoStart(start, isBeforeStartTime);
+    } else {
+      undoCheckpoint((MissingInput) event);
+    }
+    if (undoneRebuild != null && !undoneRebuild.firstLocation().isBefore(event.location())) {
+      undoneRebuild = null;
+    }
+    if (isBeforeStartTime && !isFinished()) {
+      onStartTimePassed();
     }
   }
 
@@ -127,9 +180,15 @@ final class Rewind {
     }
   }
 
-  private void undoStart(Start start) {
+  private void undoStart(Start start, boolean isBeforeStartTime) {
     Image replaced = start.replaced();
-    boolean isWrite = start.origin() == Origin.PUT || start.origin() == Origin.RESET;
+    boolean isWrite =
+        start.origin() == Origin.PUT
+            || start.origin() == Origin.RESET
+            || (start.origin() == Origin.RESTORE && isBeforeStartTime);
+    if (start.origin() == Origin.REBUILD && writeRule == WriteRule.STOP) {
+      undoneRebuild = UndoneRebuild.selectEarliest(undoneRebuild, start);
+    }
     if (start.origin() == Origin.ERASURE || (isWrite && writeRule == WriteRule.STOP)) {
       Location next =
           new Location(start.location().entryIndex(), start.location().recordIndex() + 1);
@@ -179,13 +238,25 @@ final class Rewind {
 
   /** Reports that all events since the time have been added. */
   void onStartTimePassed() {
-    if (state != null) {
+    if (state != null && undoneRebuild == null) {
       finish();
     }
   }
 
   /** Ends a rewind that has had all events since the time, and gets no older one. */
-  void finish() {
+  void finishAtHistoryStart(boolean isWholeHistory) {
+    if (undoneRebuild == null || isWholeHistory) {
+      finish();
+    } else {
+      fail(
+          Failure.of(
+              ErrorCode.HISTORY_EXPIRED,
+              "this would undo the instance's rebuild of %s, but the history no longer reaches that one's start; choose a later time with --since"
+                  .formatted(Instant.ofEpochMilli(undoneRebuild.timeMillis()))));
+    }
+  }
+
+  private void finish() {
     if (state == null) {
       fail(
           Failure.of(
@@ -194,8 +265,7 @@ final class Rewind {
                   .formatted(Instant.ofEpochMilli(sinceMillis))));
       return;
     }
-    result =
-        new PastInstance(location, sinceMillis, new Image(version, state, timers), upgradedLayout);
+    result = new PastInstance(location, new Image(version, state, timers), upgradedLayout);
     releaseMemory();
   }
 

@@ -1,13 +1,15 @@
 package dev.pawl.engine.history;
 
+import dev.pawl.engine.history.Rewind.UndoneRebuild;
+import dev.pawl.engine.history.copies.PastInstance;
+import dev.pawl.engine.history.copies.RecordedHolds;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.Location;
-import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.Origin;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.HistoryParser;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -20,49 +22,60 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches a partition's history, newest first, for where each of some instances starts, and for
- * the timers that have trapped since. The start is the result of the instance's {@link Rewind} if
- * it has one, and otherwise its last creation, reset or put. It needs no inputs.
+ * Searches a partition's history, newest first, for where each of some instances starts. That is
+ * the result of the instance's {@link Rewind} if it has one, and otherwise its last creation, reset
+ * or put. An instance gets a rewind if an earlier rebuild started before that creation. The search
+ * needs no inputs.
  */
 final class StartSearch extends BackwardScan {
-  /** Of all keys together. The search leaves out the last keys to stay within it. */
-  static final int MAX_TRAPPED_TIMER_COUNT = 32_768;
+  /** Far more than the catalog's clock may be ahead of a partition's. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
 
+  private final ModuleDefinition module;
+  private final long maxRewindBytes;
   private final Deque<String> includedKeys;
-  private final Map<String, Set<Timer>> trappedTimersByKey = new HashMap<>();
+  private final Map<String, UndoneRebuild> undoneRebuildsByKey = new HashMap<>();
   private final Map<String, Rewind> rewindsByKey = new HashMap<>();
   private final Set<String> remainingKeys;
   private final HistoryParser parser;
+  private final RecordedHolds holds;
   private final Map<String, Location> startsByKey = new HashMap<>();
-  private boolean collectsTrappedTimers = true;
   private boolean hasPassedStartTime;
-  private int trappedTimerCount;
   private long rewindBytes;
-  private long maxRewindBytes;
+  private @Nullable LogEntry oldestEntry;
 
-  /** {@code keys} are in the order of their batch. */
-  StartSearch(HistoryScope scope, Collection<String> keys, long lastIndex) {
+  /**
+   * Leaves out the last keys if the rewinds outgrow {@code maxRewindBytes}.
+   *
+   * @param keys in the order of their batch
+   * @param rewinds one for each key if the scope has a start time, and otherwise none
+   */
+  StartSearch(
+      HistoryScope scope,
+      ModuleDefinition module,
+      Collection<String> keys,
+      List<Rewind> rewinds,
+      long lastIndex,
+      long maxRewindBytes) {
     super(scope, lastIndex);
+    this.module = module;
+    holds = new RecordedHolds(scope.streamId());
+    this.maxRewindBytes = maxRewindBytes;
     includedKeys = new ArrayDeque<>(keys);
     remainingKeys = new HashSet<>(keys);
     parser = scope.createParser(remainingKeys::contains);
+    hasPassedStartTime = !scope.hasStartTime();
+    rewinds.forEach(this::addRewind);
   }
 
-  /** Leaves out the last keys if the rewinds outgrow {@code maxBytes}. */
-  StartSearch(HistoryScope scope, List<Rewind> rewinds, long lastIndex, long maxBytes) {
-    this(scope, rewinds.stream().map(Rewind::getKey).toList(), lastIndex);
-    rewinds.forEach(rewind -> rewindsByKey.put(rewind.getKey(), rewind));
-    rewindBytes = rewinds.stream().mapToLong(Rewind::getSizeBytes).sum();
-    maxRewindBytes = maxBytes;
-  }
-
-  StartSearch ignoreTrappedTimers() {
-    collectsTrappedTimers = false;
-    return this;
+  private void addRewind(Rewind rewind) {
+    rewindsByKey.put(rewind.getKey(), rewind);
+    rewindBytes += rewind.getSizeBytes();
   }
 
   @Override
   boolean visitCommand(LogEntry entry, boolean isBeforeStartTime) {
+    oldestEntry = entry;
     if (isBeforeStartTime && !hasPassedStartTime) {
       hasPassedStartTime = true;
       for (Rewind rewind : listRemainingRewinds()) {
@@ -73,7 +86,9 @@ final class StartSearch extends BackwardScan {
       }
     }
     for (HistoryEvent event :
-        parser.parseEntry(entry.index(), entry.payload(), /* hasInputs= */ false).reversed()) {
+        parser
+            .parseEntry(entry.index(), entry.payload(), /* hasInputs= */ false, holds::addRecord)
+            .reversed()) {
       if (remainingKeys.contains(event.key())) {
         addEvent(event);
       }
@@ -90,41 +105,50 @@ final class StartSearch extends BackwardScan {
       if (rewind.isFinished()) {
         remainingKeys.remove(event.key());
       }
-    } else if (event instanceof Start start && start.origin() != Origin.REBUILD) {
+    } else if (event instanceof Start start) {
+      addStart(start);
+    }
+    truncateToLimit();
+  }
+
+  private void addStart(Start start) {
+    UndoneRebuild undone = undoneRebuildsByKey.get(start.key());
+    if (start.origin() == Origin.REBUILD) {
+      undoneRebuildsByKey.compute(
+          start.key(), (_, _) -> UndoneRebuild.selectEarliest(undone, start));
+    } else if (start.origin() == Origin.CREATION
+        && undone != null
+        && undone.firstLocation().isBefore(start.location())) {
+      addRewind(Rewind.continueBefore(start, undone, module));
+    } else {
       remainingKeys.remove(start.key());
       if (start.origin() != Origin.RESTORE) {
         startsByKey.put(start.key(), start.location());
       }
     }
-    if (event instanceof MissingInput checkpoint
-        && checkpoint.trappedTimer() != null
-        && collectsTrappedTimers
-        && !hasPassedStartTime
-        && trappedTimersByKey
-            .computeIfAbsent(event.key(), _ -> new HashSet<>())
-            .add(checkpoint.trappedTimer())) {
-      trappedTimerCount++;
-    }
-    truncateToLimits();
   }
 
-  private void truncateToLimits() {
-    while ((trappedTimerCount > MAX_TRAPPED_TIMER_COUNT || rewindBytes > maxRewindBytes)
-        && includedKeys.size() > 1) {
+  private void truncateToLimit() {
+    while (rewindBytes > maxRewindBytes && includedKeys.size() > 1) {
       String lastKey = includedKeys.removeLast();
-      trappedTimerCount -= getTrappedTimers(lastKey).size();
-      trappedTimersByKey.remove(lastKey);
       remainingKeys.remove(lastKey);
       Rewind rewind = rewindsByKey.remove(lastKey);
       rewindBytes -= rewind == null ? 0 : rewind.getSizeBytes();
-    }
-    if (trappedTimerCount > MAX_TRAPPED_TIMER_COUNT) {
-      remainingKeys.clear();
     }
   }
 
   private List<Rewind> listRemainingRewinds() {
     return rewindsByKey.values().stream().filter(rewind -> !rewind.isFinished()).toList();
+  }
+
+  /** Returns whether no event of the module can precede the entries that the search has read. */
+  private boolean hasReadWholeHistory() {
+    ModuleDefinition.Version first = module.versions().getFirst();
+    return oldestEntry != null
+        && (HistoryParser.isFirstEntry(oldestEntry.payload())
+            || (first.number() == 1
+                && HistoryParser.readTimeMillis(oldestEntry.payload())
+                    < first.deployedAtMillis() - MAX_CLOCK_SKEW_MILLIS));
   }
 
   /** Ends the rewinds, after the last read. */
@@ -134,7 +158,7 @@ final class StartSearch extends BackwardScan {
       if (gap != null) {
         rewind.fail(gap);
       } else if (remainingKeys.contains(rewind.getKey())) {
-        rewind.finish();
+        rewind.finishAtHistoryStart(hasReadWholeHistory());
       }
     }
     rewindsByKey.forEach(
@@ -151,9 +175,9 @@ final class StartSearch extends BackwardScan {
     return includedKeys.size();
   }
 
-  /** The set is incomplete if it exceeds {@link #MAX_TRAPPED_TIMER_COUNT}. */
-  Set<Timer> getTrappedTimers(String key) {
-    return trappedTimersByKey.getOrDefault(key, Set.of());
+  /** Returns those since the earliest start. */
+  RecordedHolds getHolds() {
+    return holds;
   }
 
   @Nullable Rewind findRewind(String key) {

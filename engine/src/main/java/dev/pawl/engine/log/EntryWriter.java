@@ -250,6 +250,12 @@ public final class EntryWriter {
     return writeStateAndTimers(state, timers);
   }
 
+  /** Must precede the {@link #writeReplaced} of the rebuild. */
+  public void writeRebuildNote(int moduleId, RebuildNote note) {
+    writeInstanceRecord(RecordType.NOTE_REPLACED, RecordCursor.IS_REBUILD, moduleId, 0, 0);
+    writeStateAndTimers(note.encode(), new Slice());
+  }
+
   /** Copies a record that has the fields {@code module, generation, version, effects}. */
   void copyInstanceRecord(RecordCursor record) {
     int flags = record.isRebuild() ? RecordCursor.IS_REBUILD : 0;

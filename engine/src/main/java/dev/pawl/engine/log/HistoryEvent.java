@@ -1,6 +1,5 @@
 package dev.pawl.engine.log;
 
-import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,7 @@ public sealed interface HistoryEvent {
    * The start of a lifetime, with the state and timers that it left.
    *
    * @param replaced the instance before it, or null if the log does not have that
+   * @param note null unless it is a rebuild by release 0.4.0 or later, from cluster version 4 on
    */
   record Start(
       String key,
@@ -50,7 +50,8 @@ public sealed interface HistoryEvent {
       long timeMillis,
       byte[] state,
       byte[] timers,
-      @Nullable Image replaced)
+      @Nullable Image replaced,
+      @Nullable RebuildNote note)
       implements HistoryEvent {}
 
   /** Of callbacks whose deltas were merged, the last has the {@code effects} of all. */
@@ -62,16 +63,18 @@ public sealed interface HistoryEvent {
     }
   }
 
+  /** A timer's callback that trapped, and so became a dead letter of that time. */
+  record TimerTrap(int timerId, long timeMillis) {}
+
   /**
    * A checkpoint in an entry that lacks its inputs.
    *
-   * @param trappedTimer the timer that it consumed, if its callback trapped
    * @param upgradeArgument the argument of its {@code on_upgrade}, or null for another callback
    */
   record MissingInput(
       String key,
       Location location,
-      @Nullable Timer trappedTimer,
+      @Nullable TimerTrap timerTrap,
       int moduleVersion,
       @Nullable Integer upgradeArgument,
       byte[] effects)
@@ -88,6 +91,9 @@ public sealed interface HistoryEvent {
           case Start start ->
               start.state().length
                   + start.timers().length
+                  + (start.note() == null
+                      ? 0
+                      : Long.BYTES * start.note().resolvedTrapHashes().length)
                   + (start.replaced() instanceof Image(_, byte[] state, byte[] timers)
                       ? state.length + timers.length
                       : 0);

@@ -6,7 +6,7 @@ import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.Origin;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
-import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.engine.log.HistoryEvent.TimerTrap;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.sandbox.api.Callback;
@@ -27,6 +27,11 @@ public record HistoryParser(int streamId, int moduleId, Predicate<String> keyFil
     return RecordCursor.readHeader(unwrapEntry(stored)).timeMillis();
   }
 
+  /** Returns whether an entry or extract is of the first entry of its partition. */
+  public static boolean isFirstEntry(byte[] stored) {
+    return RecordCursor.readHeader(unwrapEntry(stored)).startPosition() == 0;
+  }
+
   private static byte[] unwrapEntry(byte[] stored) {
     return Format1Entry.translate(TenantExtracts.unwrapEntry(stored), 0);
   }
@@ -45,6 +50,12 @@ public record HistoryParser(int streamId, int moduleId, Predicate<String> keyFil
    * Returns the events of the entry at {@code entryIndex}, in order. They share no memory with it.
    */
   public List<HistoryEvent> parseEntry(long entryIndex, byte[] stored, boolean hasInputs) {
+    return parseEntry(entryIndex, stored, hasInputs, _ -> {});
+  }
+
+  /** Also passes the entry's holds, of any stream, to {@code noteVisitor}. */
+  public List<HistoryEvent> parseEntry(
+      long entryIndex, byte[] stored, boolean hasInputs, Consumer<RecordCursor> noteVisitor) {
     List<HistoryEvent> events = new ArrayList<>();
     WireReader extract = new WireReader(stored);
     boolean isExtract = (byte) extract.readByte() == TenantExtracts.FORMAT;
@@ -52,24 +63,32 @@ public record HistoryParser(int streamId, int moduleId, Predicate<String> keyFil
     byte[] entry = isExtract ? extract.readSized() : Format1Entry.translate(stored, 0);
     if (hasInputs
         && CompressedInputs.isCompressed(entry)
-        && !RecordCursor.hasRecord(entry, this::isSelected)) {
+        && !RecordCursor.hasRecord(entry, it -> isNote(it) || isSelected(it))) {
       return events;
     }
     RecordCursor record = new RecordCursor().openEntry(entry);
     InputCursor inputs = hasInputs ? new InputCursor(entry) : null;
     Image replaced = null;
+    RebuildNote note = null;
     for (int recordCount = 0; record.advance(); recordCount++) {
       int recordIndex = isExtract ? recordIndexes.readCount() : recordCount;
       if (inputs != null) {
         inputs.follow(record);
       }
+      if (isNote(record)) {
+        noteVisitor.accept(record);
+      }
       if (!isSelected(record)) {
+        continue;
+      } else if (record.getType() == RecordType.NOTE_REPLACED && record.isRebuild()) {
+        note = RebuildNote.decode(readImage(record).state());
         continue;
       }
       String key = record.getKey().decodeText();
       Location location = new Location(entryIndex, recordIndex);
       if (isStart(record)) {
-        events.add(readStart(key, location, record, replaced));
+        events.add(readStart(key, location, record, replaced, note));
+        note = null;
       }
       replaced = record.getType() == RecordType.NOTE_REPLACED ? readImage(record) : null;
       if (record.getType() == RecordType.CHECKPOINT && inputs != null) {
@@ -85,13 +104,19 @@ public record HistoryParser(int streamId, int moduleId, Predicate<String> keyFil
             new MissingInput(
                 key,
                 location,
-                findTrappedTimer(record),
+                record.isTrapped() && record.getCallback() == Callback.TIMER
+                    ? new TimerTrap(record.getArgument(), record.getCallbackTimeMillis())
+                    : null,
                 record.getModuleVersion(),
                 record.getCallback() == Callback.UPGRADE ? record.getArgument() : null,
                 record.getEffects().toByteArray()));
       }
     }
     return events;
+  }
+
+  private static boolean isNote(RecordCursor record) {
+    return record.getType() == RecordType.NOTE_HOLD;
   }
 
   private boolean isSelected(RecordCursor record) {
@@ -116,17 +141,12 @@ public record HistoryParser(int streamId, int moduleId, Predicate<String> keyFil
     };
   }
 
-  private static @Nullable Timer findTrappedTimer(RecordCursor record) {
-    if (!record.isTrapped() || record.getCallback() != Callback.TIMER || record.isResubmitted()) {
-      return null;
-    }
-    WireReader effects = new WireReader(record.getEffects().toByteArray());
-    Delta.skip(effects);
-    return Timers.readRemovedTimer(effects);
-  }
-
   private static Start readStart(
-      String key, Location location, RecordCursor record, @Nullable Image noted) {
+      String key,
+      Location location,
+      RecordCursor record,
+      @Nullable Image noted,
+      @Nullable RebuildNote note) {
     boolean wasAbsent = record.getGeneration() == 0;
     Origin origin =
         switch (record.getType()) {
@@ -147,7 +167,8 @@ public record HistoryParser(int streamId, int moduleId, Predicate<String> keyFil
         record.getHeader().timeMillis(),
         image.state(),
         image.timers(),
-        wasAbsent && (origin == Origin.CREATION || origin == Origin.PUT) ? Image.ABSENT : noted);
+        wasAbsent && (origin == Origin.CREATION || origin == Origin.PUT) ? Image.ABSENT : noted,
+        note);
   }
 
   private static Image readImage(RecordCursor record) {

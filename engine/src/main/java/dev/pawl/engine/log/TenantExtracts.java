@@ -126,6 +126,11 @@ public final class TenantExtracts implements HistorySplitter {
       if (writer != null
           && (record.getType() == RecordType.SUBJECT || HistoryParser.hasEvents(record))) {
         writer.addRecord(recordIndex, record, inputs);
+      } else if (record.getType() == RecordType.NOTE_HOLD) {
+        ExtractWriter owner = writersByTenantId.get(record.tenantId);
+        if (owner != null) {
+          owner.addRecord(recordIndex, record, inputs);
+        }
       }
     }
     inputs.visitMergedPayloads(
@@ -159,7 +164,7 @@ public final class TenantExtracts implements HistorySplitter {
                 record.tenantId, record.streamId, record.getKey(), inputs.getPayload());
         case CHECKPOINT -> entry.writeCheckpoint(checkpoint.copyFrom(record, inputs.getSeed()));
         case PUT, NOTE_REPLACED -> entry.copyInstanceRecord(record);
-        case ERASE_KEY ->
+        case ERASE_KEY, NOTE_HOLD ->
             entry.writeStreamRecord(
                 record.getType(), record.tenantId, record.streamId, record.id, record.value);
         default ->

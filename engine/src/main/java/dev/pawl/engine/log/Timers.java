@@ -2,10 +2,10 @@ package dev.pawl.engine.log;
 
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.wire.Bytes;
-import dev.pawl.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The form of an instance's timers: unordered pairs of {@code id i32, deadline i64}. */
 public final class Timers {
@@ -46,22 +46,8 @@ public final class Timers {
     return earliestMillis;
   }
 
-  /**
-   * Reads a {@link Delta} that only removes one timer, and returns that timer. Each other one is in
-   * both versions, so it cancels out of the XOR of all of the delta's slots.
-   */
-  static Timer readRemovedTimer(WireReader reader) {
-    int head = reader.readCount();
-    if (head % 2 == 1) {
-      reader.readCount();
-    }
-    byte[] slots = new byte[head / 2];
-    Delta.applyRuns(reader, slots, 0, slots.length);
-    byte[] timer = new byte[TIMER_BYTES];
-    for (int offset = 0; offset < slots.length; offset += TIMER_BYTES) {
-      Delta.xorBytes(timer, 0, slots, offset, timer, 0, TIMER_BYTES);
-    }
-    return toList(Slice.of(timer)).getFirst();
+  public static boolean hasTimer(Slice timers, int id) {
+    return IntStream.range(0, getCount(timers)).anyMatch(index -> getId(timers, index) == id);
   }
 
   /** Returns the timers in order of deadline. */

@@ -8,20 +8,23 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.guest.Execution;
 import dev.pawl.engine.history.ReplayRequests;
+import dev.pawl.engine.history.SupersededTimers;
 import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.runtime.RequestQueue;
+import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
 import dev.pawl.engine.state.RetainedLog;
+import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.Resource;
 import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.DeadLetter;
@@ -55,10 +58,14 @@ final class DeadLetterRequests {
   private final StreamDirectory directory;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
+  private final SupersededTimers supersededTimers;
   private final RetainedLog retained;
 
   /** One unanswered call at a time holds a dead letter, which so exists until that call ends. */
   private final Map<LetterId, Call> callsByLetterId = new LinkedHashMap<>();
+
+  /** That of the last dead letter that its own holder has removed. */
+  private long lastRemovedSequence;
 
   DeadLetterRequests(
       int partitionId,
@@ -68,7 +75,9 @@ final class DeadLetterRequests {
       RequestQueue requestQueue,
       StreamDirectory directory,
       Callbacks callbacks,
-      StorageQuotas quotas) {
+      StorageQuotas quotas,
+      SupersededTimers supersededTimers) {
+    this.supersededTimers = supersededTimers;
     this.partitionId = partitionId;
     this.state = state;
     this.log = log;
@@ -78,6 +87,7 @@ final class DeadLetterRequests {
     this.callbacks = callbacks;
     this.quotas = quotas;
     retained = state.getRetained();
+    log.addDeadLetterListener(this::onDeadLetterRemoved);
   }
 
   void listDeadLetters(Call call, ActiveStream stream, long cursor) {
@@ -167,6 +177,19 @@ final class DeadLetterRequests {
         });
   }
 
+  /** Fails the call that holds a dead letter which a rebuild has removed. */
+  private void onDeadLetterRemoved(long sequence) {
+    callsByLetterId.forEach(
+        (letterId, holder) -> {
+          if (letterId.sequence() == sequence && sequence != lastRemovedSequence) {
+            holder.fail(
+                Failure.of(
+                    ErrorCode.NOT_FOUND,
+                    "a rebuild has just applied dead letter " + formatId(sequence)));
+          }
+        });
+  }
+
   private void onLookedUp(Call call, ResubmitDeadLetter request, List<Retained> entries) {
     if (entries.isEmpty() || entries.getFirst().getSequence() != request.sequence()) {
       throw createNotFound(request);
@@ -195,9 +218,38 @@ final class DeadLetterRequests {
       log.proposeIfFull();
       remove(target, entry);
       call.replyAfterCommit(new Done());
+    } else if (body.callback() == Callback.TIMER) {
+      SupersededTimers.Check check = supersededTimers.new Check(entry, body);
+      requestQueue.submit(
+          WaitingWork.Kind.REPLAYS,
+          call,
+          target,
+          stream -> checkTimer(call, stream, entry, body, check));
     } else {
       requestQueue.submit(call, target, stream -> runAgain(call, stream, entry, body));
     }
+  }
+
+  private Task.Progress checkTimer(
+      Call call,
+      ActiveStream target,
+      Retained entry,
+      DeadLetterBody body,
+      SupersededTimers.Check check) {
+    Task.Progress progress = check.runStep(target, getRunnableModule(target, entry, body).getId());
+    if (check.isSuperseded()) {
+      throw createSupersededRefusal(entry, body);
+    } else if (progress == Task.Progress.DONE) {
+      requestQueue.submit(call, target, stream -> runAgain(call, stream, entry, body));
+    }
+    return progress;
+  }
+
+  private PawlException createSupersededRefusal(Retained entry, DeadLetterBody body) {
+    return createRefusal(
+        entry,
+        "timer %d was set again since, or its instance was reset or deleted"
+            .formatted(body.argument()));
   }
 
   private PawlException createNotFound(ResubmitDeadLetter request) {
@@ -215,6 +267,10 @@ final class DeadLetterRequests {
             : Task.Progress.BLOCKED;
     if (progress != Task.Progress.DONE) {
       return progress;
+    }
+    Slice timers = Instances.viewTimers(callbacks.getPrepared(module, key), new Slice());
+    if (body.callback() == Callback.TIMER && Timers.hasTimer(timers, body.argument())) {
+      throw createSupersededRefusal(entry, body);
     }
     Failure refusal =
         quotas.checkResubmission(stream, module, key, body.callback() == Callback.TIMER);
@@ -285,11 +341,7 @@ final class DeadLetterRequests {
   }
 
   private void remove(ActiveStream stream, Retained entry) {
-    log.appendToOpenEntry(
-        RecordType.REMOVE_DEAD_LETTER,
-        stream.tenant().getId(),
-        stream.id(),
-        entry.getSequence(),
-        entry.getChargedBytes());
+    lastRemovedSequence = entry.getSequence();
+    log.appendDeadLetterRemovals(stream, List.of(entry));
   }
 }

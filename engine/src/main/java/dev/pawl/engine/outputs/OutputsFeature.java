@@ -6,6 +6,7 @@ import dev.pawl.engine.feature.LeaderHooks;
 import dev.pawl.engine.feature.LeaderScope;
 import dev.pawl.engine.feature.ReplicaScope;
 import dev.pawl.engine.feature.RequestRouter;
+import dev.pawl.engine.history.SupersededTimers;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.LoopServices;
@@ -69,7 +70,9 @@ public final class OutputsFeature implements Feature {
             term.requestQueue(),
             loop.directory(),
             term.services().get(Callbacks.class),
-            term.services().get(StorageQuotas.class));
+            term.services().get(StorageQuotas.class),
+            new SupersededTimers(
+                term.partitionId(), term.replica(), term.state(), term.log(), term.waiting()));
     LeaderHooks hooks = term.hooks();
     hooks.turnEnd.add(outputs::answerReadyPolls);
     hooks.turnEnd.add(outputs::expirePolls);

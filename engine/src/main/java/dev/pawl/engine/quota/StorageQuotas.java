@@ -518,6 +518,13 @@ public final class StorageQuotas {
     return refusal == null ? checkStreamTable(tenant, stream.id()) : refusal;
   }
 
+  /** Returns why a rebuild may not give an instance more timers, or null. */
+  public @Nullable Failure checkAddedTimers(Tenant tenant) {
+    return hasReached(tenant, StoredQuota.TIMERS)
+        ? describeLimit(tenant, StoredQuota.TIMERS, "")
+        : null;
+  }
+
   /**
    * A tenant may hold no more marks of one {@code kind} than it leaves free in the partition. Those
    * of forwarded messages never expire, and their messages are acknowledged, so they may take the

@@ -13,8 +13,10 @@ import dev.pawl.engine.log.CompressedInputs;
 import dev.pawl.engine.log.EditFinder;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
+import dev.pawl.engine.log.Hold;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.LogRecord;
+import dev.pawl.engine.log.RebuildNote;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.metrics.EngineMetrics;
@@ -22,6 +24,7 @@ import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.OutageNotes;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
+import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.BackupItem;
@@ -38,7 +41,10 @@ import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's open entry. Records are applied as they are written, and {@link #propose} hands the
@@ -77,6 +83,8 @@ public final class LeaderLog {
   private final RecordedClock recordedClock;
 
   private ObjLongConsumer<byte[]> proposalListener = (_, _) -> {};
+  private final List<LongConsumer> deadLetterListeners = new ArrayList<>();
+  private IntFunction<@Nullable Hold> holdFinder = _ -> null;
   private boolean isEntryTimeTrusted;
   private boolean isClosed;
   private long appendCount;
@@ -331,9 +339,13 @@ public final class LeaderLog {
       Slice key,
       byte[] instance,
       int version,
-      DetachedInstance copy) {
+      DetachedInstance copy,
+      RebuildNote note) {
     proposeIfFull();
     appendSubject(stream, key, NO_INPUT);
+    if (directory.getDefinitions().isEnabled(ClusterFeature.REPLACED_STATES)) {
+      entry.writeRebuildNote(moduleId, note);
+    }
     appendReplaced(moduleId, instance);
     apply(
         entry
@@ -346,6 +358,26 @@ public final class LeaderLog {
                 Slice.of(copy.getEncodedTimers()),
                 /* isRebuild= */ true));
     appendNewLayouts(stream);
+  }
+
+  /** Removes existing dead letters in the open entry, and then tells the listeners. */
+  public void appendDeadLetterRemovals(ActiveStream stream, List<Retained> deadLetters) {
+    for (Retained letter : deadLetters) {
+      appendToOpenEntry(
+          RecordType.REMOVE_DEAD_LETTER,
+          stream.tenant().getId(),
+          stream.id(),
+          letter.getSequence(),
+          letter.getChargedBytes());
+    }
+    for (LongConsumer listener : deadLetterListeners) {
+      deadLetters.forEach(letter -> listener.accept(letter.getSequence()));
+    }
+  }
+
+  /** {@code listener} gets the sequences of {@link #appendDeadLetterRemovals}. */
+  public void addDeadLetterListener(LongConsumer listener) {
+    deadLetterListeners.add(listener);
   }
 
   private void appendReplaced(int moduleId, byte[] instance) {
@@ -501,6 +533,27 @@ public final class LeaderLog {
 
   private void appendTotals(int tenantId, int streamId, long messageCount, long fuel) {
     apply(entry.writeStreamRecord(RecordType.ADD_TOTALS, tenantId, streamId, messageCount, fuel));
+    Hold hold = holdFinder.apply(streamId);
+    if (hold != null && directory.getDefinitions().isEnabled(ClusterFeature.RECORDED_HOLDS)) {
+      long lengthMillis = hold.endMillis() - hold.startMillis();
+      apply(
+          entry.writeStreamRecord(
+              RecordType.NOTE_HOLD, tenantId, streamId, lengthMillis, hold.startMillis()));
+    }
+  }
+
+  /** Returns the time before which the stream's due timers could have fired by now. */
+  public long readTimerHorizonMillis(int streamId) {
+    Hold hold = holdFinder.apply(streamId);
+    return Math.min(readTimeMillis(), hold == null ? Long.MAX_VALUE : hold.startMillis() + 1);
+  }
+
+  /**
+   * {@code finder} returns the hold that a stream's timers are in, or would be if it had any. It is
+   * logged once in each entry with the stream's callbacks, for rebuilds and backtests.
+   */
+  public void setHoldFinder(IntFunction<@Nullable Hold> finder) {
+    holdFinder = finder;
   }
 
   /** {@code listener} gets each entry that is proposed, with its index. */

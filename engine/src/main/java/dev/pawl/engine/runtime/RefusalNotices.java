@@ -26,7 +26,7 @@ public final class RefusalNotices {
       TimeUnit.MILLISECONDS.toNanos(5 * HoldTimers.INTERVAL_MILLIS);
 
   private final Map<Integer, Long> overdraftEndNanosByTenantId = new HashMap<>();
-  private final Map<RefusalScope, Long> endNanosByScope = new HashMap<>();
+  private final Map<RefusalScope, HoldInterval> holdsByScope = new HashMap<>();
   private long lastEndNanos = Long.MIN_VALUE;
   private Consumer<RefusalScope> reporter = _ -> {};
 
@@ -40,14 +40,17 @@ public final class RefusalNotices {
   }
 
   public void addNotice(List<RefusalScope> scopes, long nowNanos) {
-    endNanosByScope.values().removeIf(endNanos -> endNanos <= nowNanos);
+    holdsByScope.values().removeIf(hold -> hold.getEndNanos() <= nowNanos);
     overdraftEndNanosByTenantId.values().removeIf(endNanos -> endNanos <= nowNanos);
     for (RefusalScope scope : scopes) {
       if (scope.isOverdraft()) {
         overdraftEndNanosByTenantId.put(scope.tenantId(), nowNanos + OVERDRAFT_NANOS);
       } else {
         lastEndNanos = nowNanos + HOLD_NANOS;
-        endNanosByScope.put(new RefusalScope(scope.tenantId(), scope.streamId()), lastEndNanos);
+        holdsByScope
+            .computeIfAbsent(
+                new RefusalScope(scope.tenantId(), scope.streamId()), _ -> new HoldInterval())
+            .addHold(nowNanos, lastEndNanos);
       }
     }
   }
@@ -63,12 +66,24 @@ public final class RefusalNotices {
     if (nowNanos >= lastEndNanos) {
       return 0;
     }
+    return streamHolds(stream)
+        .mapToLong(hold -> hold.getEndNanos() - nowNanos)
+        .reduce(0, Math::max);
+  }
+
+  /** Adds the holds of {@code stream} that are in effect to {@code sum}. */
+  public void addHoldsTo(HoldInterval sum, ActiveStream stream, long nowNanos) {
+    if (nowNanos < lastEndNanos) {
+      streamHolds(stream).forEach(hold -> sum.addIfInEffect(hold, nowNanos));
+    }
+  }
+
+  private Stream<HoldInterval> streamHolds(ActiveStream stream) {
     int tenantId = stream.tenant().getId();
     return Stream.of(
             new RefusalScope(tenantId, stream.id()),
             new RefusalScope(tenantId, PartitionRequest.ALL_STREAMS),
             new RefusalScope(Principal.ALL_TENANTS, PartitionRequest.ALL_STREAMS))
-        .mapToLong(scope -> endNanosByScope.getOrDefault(scope, nowNanos) - nowNanos)
-        .reduce(0, Math::max);
+        .flatMap(scope -> Stream.ofNullable(holdsByScope.get(scope)));
   }
 }

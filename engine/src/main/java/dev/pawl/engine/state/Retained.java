@@ -48,7 +48,7 @@ public final class Retained implements Comparable<Retained> {
   }
 
   /** Returns this entry as an index has it, so that it keeps no block in memory. */
-  Retained withoutBody() {
+  public Retained withoutBody() {
     return new Retained(sequence, streamId, isDeadLetter, bodyBytes, moduleId);
   }
 

@@ -47,7 +47,8 @@ final class PartitionOutageNotes {
     availableNanos = clock.getMonotonicNanos();
     OutageNotes notes = state.getOutageNotes();
     long timeMillis = log.estimateTimeMillis();
-    hold.extend(availableNanos, notes.getPartitionHoldEndMillis() - state.getElapsedMillis());
+    hold.onHoldInherited(
+        availableNanos, notes.getPartitionHoldEndMillis() - state.getElapsedMillis());
     Long startMillis = notes.getPartitionStartMillis();
     if (startMillis != null) {
       hold.onOutageInherited(availableNanos, clock.getEpochMillis(), timeMillis - startMillis);

@@ -3,6 +3,7 @@ package dev.pawl.engine.timers;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.HoldInterval;
 import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.runtime.RefusalNotices;
 import dev.pawl.engine.runtime.WaitingWork;
@@ -19,6 +20,7 @@ import dev.pawl.protocol.values.StoredQuota;
 import dev.pawl.replication.Replica;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,9 @@ public final class StreamOutages {
   private static final class Entry {
     /** Null unless an outage is open. */
     @Nullable Long outageStartNanos;
+
+    /** Since when the stream has been in an outage or a hold. */
+    long startNanos;
 
     long holdEndNanos = Long.MIN_VALUE;
     boolean isHoldNoted = true;
@@ -101,6 +106,10 @@ public final class StreamOutages {
     // The previous leader may have ended before its notices reached the later stages.
     entriesByStreamId.forEach(
         (streamId, entry) -> {
+          // The predecessor fired no timer after its last entry.
+          entry.startNanos =
+              Objects.requireNonNullElse(
+                  entry.outageStartNanos, addToNow(state.getTimeMillis() - timeMillis));
           if (entry.holdEndNanos > getNowNanos()) {
             pipelineHolds.onStreamDelayed(streamId, 0);
           }
@@ -112,7 +121,28 @@ public final class StreamOutages {
   }
 
   private Entry editEntry(int streamId) {
-    return entriesByStreamId.computeIfAbsent(streamId, _ -> new Entry());
+    Entry entry = entriesByStreamId.computeIfAbsent(streamId, _ -> new Entry());
+    if (entry.outageStartNanos == null && entry.holdEndNanos <= getNowNanos()) {
+      entry.startNanos = getNowNanos();
+    }
+    return entry;
+  }
+
+  /** Adds the stream's holds that are in effect to {@code sum}, and an outage that leads to one. */
+  void addHoldsTo(HoldInterval sum, ActiveStream stream) {
+    notices.addHoldsTo(sum, stream, getNowNanos());
+    Entry entry = entriesByStreamId.isEmpty() ? null : entriesByStreamId.get(stream.id());
+    if (entry == null) {
+      return;
+    }
+    long holdNanos =
+        entry.outageStartNanos == null
+            ? 0
+            : TimerHold.getHoldNanos(getMillisSince(entry.outageStartNanos));
+    long endNanos = Math.max(entry.holdEndNanos, getNowNanos() + holdNanos);
+    if (getNowNanos() < endNanos) {
+      sum.addHold(entry.startNanos, endNanos);
+    }
   }
 
   /** Reports that a client or an outbox will have to retry a message of {@code stream}. */

@@ -6,11 +6,13 @@ import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.execution.Callbacks;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.Execution;
+import dev.pawl.engine.log.Hold;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.quota.StorageQuotas;
+import dev.pawl.engine.runtime.HoldInterval;
 import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.runtime.TimerTick;
@@ -32,6 +34,7 @@ import dev.pawl.replication.Replica;
 import dev.pawl.sandbox.api.Callback;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each module that has due {@link Wakeup}s a task, which fires one timer in each step. */
 final class TimerDispatch {
@@ -67,6 +70,10 @@ final class TimerDispatch {
   private final Wakeups wakeups;
   private final StallNote stallNote = new StallNote();
   private final PartitionOutageNotes partitionNotes;
+  private final HoldInterval holdSum = new HoldInterval();
+
+  /** When the partition last took messages, or had timers. */
+  private long unblockedNanos;
 
   TimerDispatch(
       Replica replica,
@@ -97,10 +104,42 @@ final class TimerDispatch {
     this.quotas = quotas;
     wakeups = state.getWakeups();
     partitionNotes = new PartitionOutageNotes(replica, state, log, clock, hold);
+    unblockedNanos = clock.getMonotonicNanos();
+  }
+
+  /** See {@link LeaderLog#setHoldFinder}. */
+  @Nullable Hold findHold(int streamId) {
+    holdSum.clear();
+    hold.addHoldTo(holdSum, getNowNanos(), clock.getEpochMillis());
+    ActiveStream stream = directory.find(streamId);
+    if (stream != null) {
+      outages.addHoldsTo(holdSum, stream);
+    }
+    if (holdSum.isEmpty()) {
+      return null;
+    }
+    long nowMillis = log.estimateTimeMillis();
+    return new Hold(
+        Math.max(
+            0, nowMillis - TimeUnit.NANOSECONDS.toMillis(getNowNanos() - holdSum.getStartNanos())),
+        nowMillis + 1 + TimeUnit.NANOSECONDS.toMillis(holdSum.getEndNanos() - getNowNanos() - 1));
+  }
+
+  /** A partition without timers holds none, but a rebuild's or backtest's copy may have some. */
+  private void measureOutageWithoutTimers() {
+    if (wakeups.hasTimers()
+        || !(replica.isStalled() || (waiting.hasBlockedQueues() && !readiness.canRunCallbacks()))) {
+      unblockedNanos = getNowNanos();
+    } else {
+      long blockedMillis = TimeUnit.NANOSECONDS.toMillis(getNowNanos() - unblockedNanos);
+      long undetectedMillis = replica.isStalled() ? TimerHold.MIN_OUTAGE_MILLIS : 0;
+      hold.addToInterval(getNowNanos(), blockedMillis, blockedMillis + undetectedMillis);
+    }
   }
 
   void dispatchDueWakeups() {
     stallNote.appendIfStalled();
+    measureOutageWithoutTimers();
     long maxDeadlineMillis = updateMaxDeadlineMillis();
     if (maxDeadlineMillis == Long.MIN_VALUE) {
       return;

@@ -1,5 +1,6 @@
 package dev.pawl.engine.timers;
 
+import dev.pawl.engine.runtime.HoldInterval;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.time.Clock;
@@ -22,12 +23,16 @@ final class TimerHold {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** Longer than the interval between the turns of an idle loop. */
-  private static final long MIN_OUTAGE_MILLIS = 500;
+  static final long MIN_OUTAGE_MILLIS = 500;
 
   /** How long a leader may have been dead before its followers notice. */
   private static final long DETECTION_MILLIS = 1_000;
 
   private final PartitionState state;
+
+  /** Also has the holds that a partition without timers would have had with some. */
+  private final HoldInterval interval = new HoldInterval();
+
   private long availableEpochMillis;
   private long availableNanos;
   private long endNanos;
@@ -72,6 +77,7 @@ final class TimerHold {
   void onEntryApplied(long previousMillis, Clock clock) {
     if (availableEpochMillis == 0) {
       long ageMillis = Math.max(0, clock.getEpochMillis() - state.getTimeMillis());
+      // The gap may have been idle, so the history gets no hold for it.
       extend(
           clock.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis),
           state.getTimeMillis() - previousMillis);
@@ -81,20 +87,30 @@ final class TimerHold {
   /** A follower cannot see that its leader does not commit, until the leader's note commits. */
   void onStallNoteApplied(Clock clock) {
     if (availableEpochMillis != 0) {
-      extend(
-          clock.getMonotonicNanos(),
-          clock.getEpochMillis() - state.getTimeMillis() + MIN_OUTAGE_MILLIS);
+      long stallMillis = clock.getEpochMillis() - state.getTimeMillis();
+      extend(clock.getMonotonicNanos(), stallMillis + MIN_OUTAGE_MILLIS);
+      addToInterval(clock.getMonotonicNanos(), stallMillis, stallMillis + MIN_OUTAGE_MILLIS);
     }
   }
 
   /** A new leader cannot tell how long its predecessor was silent, so it assumes the longest. */
   void onLeadershipGained(long nowNanos, long epochMillis) {
-    extend(nowNanos, getGapMillis(nowNanos, epochMillis) + DETECTION_MILLIS);
+    long outageMillis = getGapMillis(nowNanos, epochMillis) + DETECTION_MILLIS;
+    extend(nowNanos, outageMillis);
+    // The predecessor fired timers until its last entry.
+    long sinceLastEntryMillis = Math.max(0, epochMillis - state.getTimeMillis());
+    addToInterval(nowNanos, Math.min(outageMillis, sinceLastEntryMillis), outageMillis);
   }
 
   /** Reports that the leader does not commit, which it notices only after some time. */
   void onStalled() {
     undetectedMillis = Math.max(undetectedMillis, MIN_OUTAGE_MILLIS);
+  }
+
+  /** Continues a predecessor's hold, of which {@code remainingMillis} are left. */
+  void onHoldInherited(long nowNanos, long remainingMillis) {
+    extend(nowNanos, remainingMillis);
+    addToInterval(nowNanos, 0, remainingMillis);
   }
 
   /** Reports that the current outage has lasted for at least {@code outageMillis}. */
@@ -114,7 +130,9 @@ final class TimerHold {
 
   /** Reports that the partition takes messages. */
   void onAvailable(long nowNanos, long epochMillis) {
-    extend(nowNanos, getOutageMillis(nowNanos, epochMillis));
+    long outageMillis = getOutageMillis(nowNanos, epochMillis);
+    extend(nowNanos, outageMillis);
+    addToInterval(nowNanos, getGapMillis(nowNanos, epochMillis), outageMillis);
     undetectedMillis = 0;
     availableNanos = nowNanos;
     availableEpochMillis = epochMillis;
@@ -137,6 +155,25 @@ final class TimerHold {
     return endNanos;
   }
 
+  /** Adds the hold that is in effect to {@code sum}, with an outage that has just ended. */
+  void addHoldTo(HoldInterval sum, long nowNanos, long epochMillis) {
+    addToInterval(
+        nowNanos, getGapMillis(nowNanos, epochMillis), getOutageMillis(nowNanos, epochMillis));
+    sum.addIfInEffect(interval, nowNanos);
+  }
+
+  /**
+   * Notes, only for the history, the hold after an outage of {@code outageMillis}, in whose last
+   * {@code idleMillis} no timer has fired.
+   */
+  void addToInterval(long nowNanos, long idleMillis, long outageMillis) {
+    long holdNanos = getHoldNanos(outageMillis);
+    // The time before a partition's first record is no outage.
+    if (holdNanos > 0 && state.getPosition() != 0) {
+      interval.addHold(nowNanos - TimeUnit.MILLISECONDS.toNanos(idleMillis), nowNanos + holdNanos);
+    }
+  }
+
   /** Returns the latest deadline of a timer that may fire during the hold. */
   long getReleasedThroughMillis() {
     return releasedThroughMillis;
@@ -151,7 +188,7 @@ final class TimerHold {
   }
 
   /** Delays timers from {@code nowNanos} on, as after an outage of {@code outageMillis}. */
-  void extend(long nowNanos, long outageMillis) {
+  private void extend(long nowNanos, long outageMillis) {
     if (state.getWakeups().hasTimers()) {
       long newEndNanos = Math.max(endNanos, nowNanos + getHoldNanos(outageMillis));
       periodHoldNanos += newEndNanos - Math.max(endNanos, nowNanos);

@@ -94,6 +94,7 @@ public final class TimersFeature implements Feature {
             term.services().get(Callbacks.class),
             quotas,
             outages);
+    term.log().setHoldFinder(timers::findHold);
     LeaderHooks hooks = term.hooks();
     hooks.turnStart.add(timers::dispatchDueWakeups);
     hooks.turnEnd.add(outages::pollOutages);

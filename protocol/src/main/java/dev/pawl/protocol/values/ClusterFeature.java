@@ -122,7 +122,13 @@ public enum ClusterFeature {
   COMPLETE_RESTORES(6),
 
   /** A partition remembers where it decided each change, and the ledger has an erasure's stream. */
-  ERASURE_POSITIONS(6);
+  ERASURE_POSITIONS(6),
+
+  /** A rebuild applies inputs that had trapped, which a later one by release 0.3.0 would drop. */
+  REBUILT_DEAD_LETTERS(6),
+
+  /** An entry records the hold of timers during which its callbacks ran. */
+  RECORDED_HOLDS(6);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

@@ -34,6 +34,7 @@ final class CandidateCache implements CandidateModules {
   private static final class Slot {
     volatile Runnable release;
     volatile long lastUseNanos;
+    volatile @Nullable String sha256;
     volatile @Nullable GuestModule module;
     volatile @Nullable Failure failure;
 
@@ -74,7 +75,9 @@ final class CandidateCache implements CandidateModules {
       Runnable releaseSource = slot.release;
       slot.release = account.reserveBytes(tenantId, SLOT_BYTES + module.getLoadedBytes());
       releaseSource.run();
-      runtime.activate(module, tenantId, Secrets.computeSha256(code.binary()));
+      String sha256 = Secrets.computeSha256(code.binary());
+      runtime.activate(module, tenantId, sha256);
+      slot.sha256 = sha256;
       slot.lastUseNanos = clock.getMonotonicNanos();
       slot.module = module;
     } catch (PawlException e) {
@@ -90,6 +93,12 @@ final class CandidateCache implements CandidateModules {
   @Override
   public boolean hasCode(int tenantId, long codeId) {
     return slotsById.containsKey(new SlotId(tenantId, codeId));
+  }
+
+  @Override
+  public @Nullable String findSha256(int tenantId, long codeId) {
+    Slot slot = slotsById.get(new SlotId(tenantId, codeId));
+    return slot == null ? null : slot.sha256;
   }
 
   @Override

@@ -171,7 +171,8 @@ public final class Rows {
         .add("previous_state", rebuilt.before().state())
         .add("is_changed", rebuilt.isChanged())
         .add("input_count", rebuilt.inputCount())
-        .add("skipped_count", rebuilt.skippedCount());
+        .add("skipped_count", rebuilt.skippedCount())
+        .add("removed_dead_letter_count", rebuilt.removedDeadLetterCount());
   }
 
   public static Row describeRebuildSummary(RebuildSummary summary) {
@@ -179,7 +180,9 @@ public final class Rows {
         .add("rebuilt_count", summary.rebuiltCount())
         .add("changed_count", summary.changedCount())
         .add("aborted_count", summary.abortedCount())
-        .add("failed_count", summary.failedCount());
+        .add("failed_count", summary.failedCount())
+        .add("skipped_count", summary.skippedCount())
+        .add("removed_dead_letter_count", summary.removedDeadLetterCount());
   }
 
   public static List<Row> describeTimers(List<Timer> timers) {

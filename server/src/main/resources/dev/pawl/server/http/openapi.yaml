@@ -1544,7 +1544,7 @@ components:
         resumed_count: { type: integer, format: int64, description: "Omits the tokens that were not suspended." }
     RebuiltInstance:
       type: object
-      required: [key, generation, module_version, timers, state_base64, previous_timers, previous_state_base64, is_changed, input_count, skipped_count]
+      required: [key, generation, module_version, timers, state_base64, previous_timers, previous_state_base64, is_changed, input_count, skipped_count, removed_dead_letter_count]
       properties:
         key: { type: string }
         generation: { type: integer, format: int64 }
@@ -1556,7 +1556,8 @@ components:
         previous_state_base64: { type: string, contentEncoding: base64 }
         is_changed: { type: boolean }
         input_count: { type: integer, format: int64 }
-        skipped_count: { type: integer, format: int64 }
+        skipped_count: { type: integer, format: int64, description: "The dead letters that still trap, and the timers that were not due with this version." }
+        removed_dead_letter_count: { type: integer, format: int64, description: "The dead letters that the rebuild has applied and removed, or would." }
     Backtest:
       type: object
       required: [type, instance_count, skipped_instance_count, input_count, added_output_count, removed_output_count, unchanged_output_count, trap_count, recorded_trap_count, total_fuel, max_fuel, findings, omitted_finding_count]
@@ -1591,12 +1592,14 @@ components:
         detail: { type: string }
     RebuildSummary:
       type: object
-      required: [rebuilt_count, changed_count, aborted_count, failed_count, changed_keys, failures]
+      required: [rebuilt_count, changed_count, aborted_count, failed_count, skipped_count, removed_dead_letter_count, changed_keys, failures]
       properties:
         rebuilt_count: { type: integer, format: int64 }
         changed_count: { type: integer, format: int64 }
         aborted_count: { type: integer, format: int64, description: "The instances that were reset, deleted or replaced meanwhile." }
         failed_count: { type: integer, format: int64 }
+        skipped_count: { type: integer, format: int64, description: "The dead letters that still trap, and the timers that were not due with this version." }
+        removed_dead_letter_count: { type: integer, format: int64, description: "The dead letters that the rebuild has applied and removed, or would." }
         changed_keys: { type: array, items: { type: string }, description: "The first 100." }
         failures: { type: array, items: { $ref: "#/components/schemas/RebuildFailure" }, description: "The first 100." }
     RebuildFailure:

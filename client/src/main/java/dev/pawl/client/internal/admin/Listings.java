@@ -117,6 +117,10 @@ public final class Listings {
   }
 
   public void rebuildInstances(RebuildInstances request, Consumer<RebuildResult> action) {
+    if (request.sinceMillis() != 0 && !request.isDryRun()) {
+      // A time that one partition's history does not reach must change no other partition.
+      rebuildInstances(request.createHistoryCheck(), result -> {});
+    }
     forEachPage(
         request.streamId(),
         request::withPageToken,

@@ -94,8 +94,12 @@ public final class History {
     }
   }
 
-  /** A timer's dead letter that did not run because its module's state was reset. */
-  public record TimerRefusal(int streamId, DeadLetter letter, long receivedAtNanos) {}
+  /**
+   * A timer's dead letter that did not run because it was superseded, or else its module's state
+   * was reset.
+   */
+  public record TimerRefusal(
+      int streamId, DeadLetter letter, boolean isSuperseded, long receivedAtNanos) {}
 
   public final List<TimerRefusal> timerRefusals = new ArrayList<>();
   public final List<Message> messages = new ArrayList<>();

@@ -127,11 +127,11 @@ public final class Administrator {
         request,
         _ -> environment.addTrace(request + " done in partition " + letter.partition()),
         failure -> {
-          boolean isTimerOfResetModule =
-              letter.callback().equals("timer") && failure.message().contains("was reset");
-          if (isTimerOfResetModule) {
+          boolean isSuperseded = failure.message().contains("was set again");
+          if (letter.callback().equals("timer")
+              && (isSuperseded || failure.message().contains("was reset"))) {
             history.timerRefusals.add(
-                new TimerRefusal(streamId, letter, environment.getNowNanos()));
+                new TimerRefusal(streamId, letter, isSuperseded, environment.getNowNanos()));
           } else {
             Client.requireExpected(
                 request, failure, ErrorCode.NOT_FOUND, ErrorCode.CALLBACK_TRAPPED);

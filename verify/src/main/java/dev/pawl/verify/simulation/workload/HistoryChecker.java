@@ -87,6 +87,16 @@ public final class HistoryChecker {
   private void checkTimerRefusal(TimerRefusal refusal) {
     InstanceId instance =
         new InstanceId(refusal.streamId(), refusal.letter().module(), refusal.letter().key());
+    if (refusal.isSuperseded()) {
+      Invariant.TIMERS_FIRE_ONCE.require(
+          getSteps(instance).stream()
+                  .anyMatch(step -> setsTimerAgain(step.delivery(), refusal.letter()))
+              || history.getClears(instance).stream()
+                  .anyMatch(clear -> clear.interval().startNanos() <= refusal.receivedAtNanos()),
+          "%s was refused, but no message set its timer again, and its instance was not cleared",
+          refusal.letter());
+      return;
+    }
     Invariant.TIMERS_FIRE_ONCE.require(
         getDeployments(instance).stream()
             .filter(Deployment::resetsState)
@@ -94,6 +104,15 @@ public final class HistoryChecker {
             .anyMatch(reset -> reset.interval().startNanos() <= refusal.receivedAtNanos()),
         "%s was refused for a reset of its module, but none followed its version",
         refusal.letter());
+  }
+
+  private boolean setsTimerAgain(Delivery delivery, DeadLetter letter) {
+    GuestOutput output = delivery.content();
+    if (output.kind() != GuestOutput.Kind.MESSAGE || output.timeMillis() < letter.timeMillis()) {
+      return false;
+    }
+    GuestInput input = history.getMessage(output.messageId()).input;
+    return input.action() == GuestInput.Action.SET_TIMER && input.argument() == letter.argument();
   }
 
   /** Returns, by output sequence, the first time at which a client knew it to be committed. */

@@ -1,4 +1,4 @@
-package dev.pawl.engine.history;
+package dev.pawl.engine.history.copies;
 
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.Delta;
@@ -9,6 +9,7 @@ import dev.pawl.protocol.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param destinationKey null for an output
  */
-record CallbackOutput(
+public record CallbackOutput(
     ByteBuffer payload, int destinationStreamId, @Nullable String destinationKey) {
-  @Nullable Destination findDestination(StreamDirectory directory) {
+  public @Nullable Destination findDestination(StreamDirectory directory) {
     if (destinationKey == null) {
       return null;
     }
@@ -26,8 +27,17 @@ record CallbackOutput(
     return new Destination(stream == null ? "" : stream.name(), destinationKey);
   }
 
+  public boolean hasRemovedDestination(StreamDirectory directory) {
+    return destinationKey != null && directory.findDefinition(destinationStreamId) == null;
+  }
+
+  /** Returns whether it differs from {@code other} at most in the destination's stream. */
+  public boolean hasKeyAndPayloadOf(CallbackOutput other) {
+    return payload.equals(other.payload) && Objects.equals(destinationKey, other.destinationKey);
+  }
+
   /** {@code effects} are those of a checkpoint, or empty. */
-  static List<CallbackOutput> listOutputs(byte[] effects) {
+  public static List<CallbackOutput> listOutputs(byte[] effects) {
     List<CallbackOutput> outputs = new ArrayList<>();
     if (effects.length == 0) {
       return outputs;

@@ -1,4 +1,4 @@
-package dev.pawl.engine.history;
+package dev.pawl.engine.history.copies;
 
 import dev.pawl.engine.directory.ActiveModule;
 import dev.pawl.engine.log.HistoryEvent.Image;
@@ -12,21 +12,20 @@ import dev.pawl.protocol.PartitionRequest.VersionUsage;
  * @param image its version is 0 if only the argument of an {@code on_upgrade} tells the layout
  * @param upgradedLayout that argument
  */
-record PastInstance(Location location, long timeMillis, Image image, int upgradedLayout) {
-  PastInstance(Start start, Location location) {
+public record PastInstance(Location location, Image image, int upgradedLayout) {
+  public PastInstance(Start start, Location location) {
     this(
         location,
-        start.timeMillis(),
         new Image(start.moduleVersion(), start.state(), start.timers()),
         VersionUsage.UNKNOWN_LAYOUT);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return image.state().length + image.timers().length == 0;
   }
 
   /** Returns {@link VersionUsage#UNKNOWN_LAYOUT} if the catalog no longer has the version. */
-  int findLayout(ActiveModule module) {
+  public int findLayout(ActiveModule module) {
     return image.moduleVersion() == 0
         ? upgradedLayout
         : module.getUpgradePlan().getLayout(image.moduleVersion());

@@ -1,0 +1,30 @@
+# Recording holds of timers
+
+## Problem
+
+A rebuild or backtest fired a changed timer at its deadline, although live timers wait through an outage and for retries after it ([features/08](bugs/features-08.md)). The existing notes of outages cover only some holds, exist only in partitions with timers, and are not in extracts.
+
+## Design
+
+An entry with a stream's callbacks during a hold gets one `NOTE_HOLD`, with the hold's start and planned end. The search for starts merges those that overlap, and a copy's timer that is due inside one fires at its end. A partition without timers records the holds that it would have had, since the tested version may be the first with timers.
+
+For history without such records, an overdue recorded timer shows a hold. Its deadline counts from the callback that set it, or a timer in the past would hold the others for ever.
+
+## What failed
+
+`TwinModulesTest` runs a faulty and a correct module on one stream, through five kinds of outage. These designs failed some of its 120 seeds:
+
+| Design | Failing seeds | Why |
+|---|---|---|
+| Each event has the time since which timers were held | 47 | A new leader assumes an outage that began 1 s before it did, and timers had fired in that second |
+| The same, from the last entry on | 41 | A restart forgets the hold that it interrupts, a stream's hold did not join the partition's, and a stall's start was too early too. A partition that had no timer when its outage ended also held none, so the test now keeps one |
+| Intervals, merged by the reader | 2 | A held timer and a message in the millisecond in which the hold ends |
+
+## Limits
+
+- A hold in which the stream has no callback is not recorded. That matters only if a second one overlaps it, and the recorded instance has no overdue timer.
+- A copy waits through a whole series of stalls, from which a live timer is released after 20 s of holds.
+
+## Cost
+
+Outside a hold, one lookup for each stream of an entry, and no byte. In a hold, a record of about 13 bytes.
