@@ -158,6 +158,33 @@ class WebhookConnectorTest {
     assertThat(fixture.countRepeats()).isZero();
   }
 
+  @Test
+  void erasedKeyLeavesThePageThatASlowWebhookHolds() throws Exception {
+    int streamId = createStream("refusing");
+    sendRounds(streamId, 3);
+    connector.close();
+    setUrl(streamId, "/slow");
+    startConnector();
+    waitUntil("a request of key-0 waits", gate::hasQueuedThreads);
+
+    client.getAdmin().eraseKey("refusing", STREAM, "key-0");
+    gate.release(Integer.MAX_VALUE / 2);
+
+    waitUntil("every output is committed", () -> countPendingOutputs(streamId) == 0);
+    waitForOutputs(3 * (KEY_COUNT - 1) + 1);
+    connector.stop();
+    assertThat(fixture.countOutputs()).isEqualTo(3 * (KEY_COUNT - 1) + 1);
+  }
+
+  /** Answers for key-0 once the gate is open, and later than the connector may hold a page. */
+  private int answerSlowly(TestReceiver.Request request) throws InterruptedException {
+    if (request.json().get("key").asText().equals("key-0")) {
+      Thread.sleep(Duration.ofMillis(2_100));
+      gate.acquire();
+    }
+    return 204;
+  }
+
   private int handleRequest(TestReceiver.Request request) throws IOException, InterruptedException {
     requestedPaths.add(request.getPath());
     int status =
@@ -167,6 +194,7 @@ class WebhookConnectorTest {
           case "/closing" -> TestReceiver.NO_RESPONSE;
           case "/flaky" -> flakyRequestCount.incrementAndGet() % 4 == 0 ? 503 : 204;
           case "/selective" -> request.json().get("key").asText().equals("key-0") ? 400 : 204;
+          case "/slow" -> answerSlowly(request);
           case "/gated" -> gate.tryAcquire() ? 204 : 429;
           default -> 204;
         };

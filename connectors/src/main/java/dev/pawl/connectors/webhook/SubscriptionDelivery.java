@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  * Delivers one subscription's outputs, on a virtual thread of its own. Several keys are in flight
  * at once, and each key's outputs go one at a time.
  *
- * <p>It holds no output during a backoff. So a failing webhook takes no memory from others, and an
- * output that is erased or committed meanwhile is not sent.
+ * <p>It holds no output during a backoff, and reads again those that it has held for {@link
+ * #MAX_HOLD_TIME}. So a failing or slow webhook takes no memory from others for long, and an output
+ * that is erased or committed meanwhile is not sent.
  */
 final class SubscriptionDelivery {
   /** What all subscriptions share. Tenants divide {@code pages} and {@code requests}. */
@@ -46,6 +47,7 @@ final class SubscriptionDelivery {
 
   private static final long BUFFER_BYTES = 1 << 20;
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
   private static final Duration REQUEST_SLOT_TIMEOUT = Duration.ofMinutes(1);
 
   /** A request that fails is repeated within this time, before the subscription backs off. */
@@ -84,6 +86,7 @@ final class SubscriptionDelivery {
   /** The last backoff, or 0 if an output has been accepted since. */
   private volatile long backoffMillis;
 
+  private volatile long polledAtNanos;
   private volatile @Nullable Exception batchFailure;
   private volatile boolean isStopped;
 
@@ -127,8 +130,8 @@ final class SubscriptionDelivery {
   private void deliverUntilStopped() {
     try {
       while (!isStopped) {
-        Exception failure = deliverUntilFailure();
-        if (!isStopped) {
+        Exception failure = deliverWithOneConsumer();
+        if (failure != null && !isStopped) {
           backOff(failure);
         }
       }
@@ -137,7 +140,8 @@ final class SubscriptionDelivery {
     }
   }
 
-  private Exception deliverUntilFailure() {
+  /** Returns the failure, or null if the consumer's outputs have been held for too long. */
+  private @Nullable Exception deliverWithOneConsumer() {
     ConsumerOptions options =
         ConsumerOptions.of(target.streamId())
             .withSubscription(target.subscription().name())
@@ -147,9 +151,13 @@ final class SubscriptionDelivery {
       while (true) {
         List<Output> outputs = consumer.poll(COMMIT_INTERVAL);
         firstRead.complete(new Done());
+        polledAtNanos = System.nanoTime();
         for (int start = 0; start < outputs.size(); start += BATCH_SIZE) {
           deliverBatch(outputs.subList(start, Math.min(outputs.size(), start + BATCH_SIZE)));
           commitIfDue();
+          if (hasHoldExpired()) {
+            return null;
+          }
         }
         commitIfDue();
       }
@@ -157,6 +165,10 @@ final class SubscriptionDelivery {
       firstRead.complete(new Done());
       return e;
     }
+  }
+
+  private boolean hasHoldExpired() {
+    return System.nanoTime() - polledAtNanos >= MAX_HOLD_TIME.toNanos();
   }
 
   private void backOff(Exception failure) throws InterruptedException {
@@ -182,7 +194,7 @@ final class SubscriptionDelivery {
     }
   }
 
-  /** Returns only if the webhook has accepted all of {@code outputs}. */
+  /** Returns only if the webhook has accepted all of {@code outputs}, or the hold has expired. */
   private void deliverBatch(List<Output> outputs) throws Exception {
     Queue<List<Output>> keys =
         new ConcurrentLinkedQueue<>(
@@ -202,9 +214,11 @@ final class SubscriptionDelivery {
       deliverKeys(keys);
     }
     progress.advanceCursors(outputs);
-    if (!outputs.stream().allMatch(progress::isAccepted)) {
-      Exception failure = batchFailure;
-      throw failure == null ? new IllegalStateException("a request's thread has failed") : failure;
+    Exception failure = batchFailure;
+    if (failure != null) {
+      throw failure;
+    } else if (!hasHoldExpired() && !outputs.stream().allMatch(progress::isAccepted)) {
+      throw new IllegalStateException("a request's thread has failed");
     }
   }
 
@@ -218,7 +232,7 @@ final class SubscriptionDelivery {
   private void deliverKey(List<Output> outputs) {
     try {
       for (Output output : outputs) {
-        if (batchFailure != null) {
+        if (batchFailure != null || hasHoldExpired()) {
           return;
         }
         postWithQuickRetries(output);

@@ -1,5 +1,9 @@
 package dev.pawl.connectors.webhook;
 
+import org.apache.hc.client5.http.impl.io.DefaultHttpResponseParserFactory;
+import org.apache.hc.core5.http.impl.io.DefaultClassicHttpResponseFactory;
+import org.apache.hc.core5.http.HttpStatus;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -42,6 +46,18 @@ final class WebhookSender implements AutoCloseable {
   private static final String HMAC = "HmacSHA256";
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** The status of the calling thread's last response, or 0. */
+  private static final ScopedValue<AtomicInteger> STATUS = ScopedValue.newInstance();
+
+  /** The parser calls it at the status line, before it reads a header that it may refuse. */
+  private static final class StatusRecorder extends DefaultClassicHttpResponseFactory {
+    @Override
+    public ClassicHttpResponse newHttpResponse(int status, String reasonPhrase) {
+      STATUS.get().set(status);
+      return super.newHttpResponse(status, reasonPhrase);
+    }
+  }
+
   private final CloseableHttpClient http;
   private final Duration timeout;
   private final ScheduledThreadPoolExecutor deadlines =
@@ -62,7 +78,12 @@ final class WebhookSender implements AutoCloseable {
                 PoolingHttpClientConnectionManagerBuilder.create()
                     .setDnsResolver(guard)
                     .setConnectionFactory(
-                        ManagedHttpClientConnectionFactory.builder().http1Config(limits).build())
+                        ManagedHttpClientConnectionFactory.builder()
+                            .http1Config(limits)
+                            .responseParserFactory(
+                                new DefaultHttpResponseParserFactory(
+                                    limits, null, new StatusRecorder()))
+                            .build())
                     // A host's next address gets its turn within the request's timeout.
                     .setDefaultConnectionConfig(
                         ConnectionConfig.custom()
@@ -121,7 +142,17 @@ final class WebhookSender implements AutoCloseable {
 
   /** Reads a short body, so that the connection can be reused, and closes it after any other. */
   private int executeRequest(HttpPost request) throws IOException {
-    ClassicHttpResponse response = http.executeOpen(null, request, null);
+    AtomicInteger status = new AtomicInteger();
+    ClassicHttpResponse response;
+    try {
+      response =
+          ScopedValue.where(STATUS, status).call(() -> http.executeOpen(null, request, null));
+    } catch (IOException | RuntimeException e) {
+      if (status.get() < HttpStatus.SC_SUCCESS) {
+        throw e;
+      }
+      return status.get(); // The library has closed the connection.
+    }
     try {
       HttpEntity entity = response.getEntity();
       if (entity != null

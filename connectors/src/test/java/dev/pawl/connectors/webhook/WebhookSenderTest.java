@@ -1,5 +1,8 @@
 package dev.pawl.connectors.webhook;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -107,16 +110,23 @@ class WebhookSenderTest {
     assertThat(requests).hasSize(1);
   }
 
-  @Test
-  void oversizedHeaderIsAFailure() {
-    TestReceiver.Handler handler =
-        request -> {
-          request.exchange().getResponseHeaders().set("Padding", "x".repeat(100_000));
-          return 204;
-        };
+  @ParameterizedTest
+  @CsvSource({"1,100000", "100,1"})
+  void statusStandsIfTheHeadersExceedTheLimits(int headerCount, int valueLength) throws IOException {
+    IntFunction<TestReceiver.Handler> createHandler =
+        status ->
+            request -> {
+              for (int index = 0; index < headerCount; index++) {
+                request.exchange().getResponseHeaders().set("X-" + index, "x".repeat(valueLength));
+              }
+              return status;
+            };
+
+    postOutput(createHandler.apply(204), LONG_TIMEOUT);
+
     assertThatIOException()
-        .isThrownBy(() -> postOutput(handler, LONG_TIMEOUT))
-        .withMessageContaining("line length");
+        .isThrownBy(() -> postOutput(createHandler.apply(500), LONG_TIMEOUT))
+        .withMessage("status 500");
   }
 
   private void postOutput(TestReceiver.Handler handler, Duration timeout) throws IOException {
