@@ -51,7 +51,12 @@ class OutputsTest {
 
     fixture.changeCatalog(catalog -> catalog.setClusterVersion(3));
 
-    assertThat(fixture.call(read).outputs()).isEmpty();
+    long requestId = fixture.submitCall(read);
+    fixture.advanceMillis(1_000);
+    OutputPage page = fixture.getReply(requestId, read);
+    assertThat(page.outputs()).isEmpty();
+    // A reader that stops at the end must not take this page for it.
+    assertThat(page.nextCursor()).isLessThan(page.lastSequence());
   }
 
   @Test

@@ -197,6 +197,8 @@ public final class JsonRowReader implements RowReader {
       throw builder.createError(
           "missing field \"%s\"; %s"
               .formatted(key == null ? "key" : "payload", advice.onMissingField()));
+    } else if (key.isEmpty()) {
+      throw builder.createError("field \"key\" is empty");
     } else if (extraFields.hasStream() && stream == null) {
       throw builder.createError("missing field \"stream\"");
     } else if (unknownName != null) {

@@ -238,14 +238,14 @@ final class OutputReads {
     RetainedLog.Page selected = listed.select(startCursor, MAX_PAGE_BYTES);
     RetainedLog.Page page = endBeforeUnfinishedRestore(selected);
     boolean isWithheld = page.entries().size() < selected.entries().size();
+    Consumer<OutputPage> send =
+        isLinearizable(request) ? call::replyAfterConfirmation : call::replyAfterCommit;
     Consumer<OutputPage> reply =
-        isLinearizable(request)
-            ? call::replyAfterConfirmation
-            : isWithheld && page.entries().isEmpty()
-                ? empty -> delayReply(call, empty)
-                : call::replyAfterCommit;
+        isWithheld && page.entries().isEmpty()
+            ? empty -> delayReply(call, () -> send.accept(empty))
+            : send;
     call.reserveReply(page.getSizeBytes());
-    long lastSequence = isWithheld ? page.throughSequence() : retained.getLastSequence();
+    long lastSequence = retained.getLastSequence();
     long checkedPosition = getCheckedPosition(request, startCursor);
     Definitions definitions = directory.getDefinitions();
     ErasureFilter filter = state.getErasures().getFilter();
@@ -281,9 +281,9 @@ final class OutputReads {
   }
 
   /** The reader would ask again at once. */
-  private void delayReply(Call call, OutputPage page) {
+  private void delayReply(Call call, Runnable reply) {
     long deadlineNanos = scheduler.getNowNanos() + WITHHELD_REPLY_DELAY_NANOS;
-    delayedReplies.add(new Poll(call, () -> call.replyAfterCommit(page), deadlineNanos));
+    delayedReplies.add(new Poll(call, reply, deadlineNanos));
     nextExpiryNanos = Math.min(nextExpiryNanos, deadlineNanos);
   }
 
