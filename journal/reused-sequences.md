@@ -81,3 +81,18 @@ Of 83 variants of a CSV and a JSON file with epochs, none was misread.
 
 A model-run test restored a source into 2, 3, 2 and 3 partitions, and a third of its messages applied twice. The two filters of the count 2 have one id, and the restore kept the higher, whose gap uncovered what the other had covered.
 Before gaps, the higher always covered both. A restore now merges them (`SavedMarkTest`).
+
+## Floors
+
+Forgetting a gap made its sequences duplicates again ([suspects/07](bugs/suspects-07.md)). No bounded state can tell all skipped sequences from applied ones, so the answer for a forgotten range is now `SEQUENCE_EXPIRED`.
+
+| Where the end of that range is kept | Verdict |
+|---|---|
+| In the mark | Its 32 bytes are full, and every ephemeral source would pay |
+| In `SourceGaps` | That is one row, which would grow with the sources |
+| Nowhere: a source without gaps refuses all repeats | Refuses the ordinary repeats after a crash |
+| **In a second mark, which the leader logs as it would a filter** (`SourceFloors`) | Chosen. No new record or row, and backups carry it |
+
+Two rules keep floors from refusing callers that follow the manual. An open that repeats the mark's own message has started early enough, so it records no gap: a program that always sends its whole input never gets a floor above its first sequence.
+And one that resumes from a checkpoint never goes below an earlier open's start. `pawl send` and the Kafka source send nothing below their marks, so they record no gaps, which lets source groups record them.
+A sequence that a caller omits within one open is still a duplicate later. Only a record of every sequence could show that.

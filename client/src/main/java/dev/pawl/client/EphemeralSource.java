@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
  * Sends messages to one stream, each exactly once and in order per key, for as long as this process
  * lives. It numbers them itself. Thread-safe.
  *
- * <p>When a message fails, so do the later ones that are pending for the same partition. Then the
- * source goes on by itself: sending a rejected message again is always safe. Sending an {@link
+ * <p>When a message fails, so do the later ones for the same partition that are pending, or whose
+ * send began before its callback. Then the source goes on by itself: sending a rejected message again is always safe. Sending an {@link
  * SendStatus#UNKNOWN} one again may apply it twice; a {@link NamedSource} can repeat those too.
  */
 public final class EphemeralSource {
@@ -17,6 +17,11 @@ public final class EphemeralSource {
 
   EphemeralSource(EphemeralSourceState state) {
     this.state = state;
+  }
+
+  /** Makes a failure reject all later messages for its partition, for a caller that stops then. */
+  public void stopAtFailure() {
+    state.stopAtFailure();
   }
 
   /** Like {@link #send(Message)}. */
@@ -36,11 +41,11 @@ public final class EphemeralSource {
 
   /** Sends without allocating, and first waits if this source's share of the buffer is full. */
   public void send(Message message, SendCallback callback, long tag) {
-    state.sender.submit(state, 0, 0, message, callback, tag, /* mayBlock= */ true);
+    state.sender.submit(state, state.getKnownFailureCount(), 0, message, callback, tag, /* mayBlock= */ true);
   }
 
   /** Sends without allocating or waiting. Returns false, with no effect, if the share is full. */
   public boolean trySend(Message message, SendCallback callback, long tag) {
-    return state.sender.submit(state, 0, 0, message, callback, tag, /* mayBlock= */ false);
+    return state.sender.submit(state, state.getKnownFailureCount(), 0, message, callback, tag, /* mayBlock= */ false);
   }
 }

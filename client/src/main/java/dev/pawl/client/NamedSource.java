@@ -17,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
  * sends the same messages again from any point that is not after its first unacknowledged one.
  * Those at or below their partition's mark end as {@link SendStatus#DUPLICATE} at once. The
  * exception is one that lies between the sequences that two opens applied in its partition: it was
- * skipped, and is rejected with {@link ErrorCode#SEQUENCE_EXPIRED}. See {@link SequenceGap}.
+ * skipped, and is rejected with {@link ErrorCode#SEQUENCE_EXPIRED}. See {@link SequenceGap}. So is
+ * one below a gap that the partition has forgotten, although it may be applied.
  *
  * <p>A message that was overtaken would later pass as a duplicate. So when a message fails, when
  * {@link #trySend} returns false, or when {@link #send} is interrupted, later messages for the same
@@ -46,6 +47,14 @@ public final class NamedSource {
   /** Returns the one of {@link #getMarks} whose slice has a key with this hash. */
   public SourceMark getMark(long keyHash) {
     return state.getMark(state.routing.slices().getPartition(keyHash));
+  }
+
+  /**
+   * Keeps this open from recording gaps, which take memory in each partition. It suits a caller
+   * that sends nothing at or below {@link #getMarks}, and so has no use for them.
+   */
+  public void disableGapRecords() {
+    state.disableGapRecords();
   }
 
   public StreamRouting getRouting() {

@@ -102,7 +102,7 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Opens a name in one stream or, with {@link PartitionRequest#ALL_STREAMS}, in all that the token
-   * reaches, without blocking. Unlike {@link #openSource}, it creates no mark, and records no gaps.
+   * reaches, without blocking. Unlike {@link #openSource}, it creates no mark.
    */
   public CompletableFuture<SourceGroup> openSourceGroup(int streamId, String name) {
     return openSourceGroup(streamId, name, /* isRetry= */ false);

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -35,6 +36,8 @@ public final class SourceGroup {
 
   private final Map<Integer, SourceMark> emptyMarksByPartition = new HashMap<>();
 
+  private final Map<Integer, @Nullable Long> overrideEpochsByPartition = new HashMap<>();
+
   /** By stream id, and then by partition. */
   private final Map<Integer, Map<Integer, SourceMark>> marks = new HashMap<>();
 
@@ -49,15 +52,19 @@ public final class SourceGroup {
     for (int index = 0; index < replies.size(); index++) {
       int partition = open.partitions().get(index);
       long historyEpoch = replies.get(index).historyEpoch();
+      boolean keepsGaps = replies.get(index).keepsGaps();
+      overrideEpochsByPartition.put(partition, replies.get(index).overrideEpoch());
       emptyMarksByPartition.put(
-          partition, new SourceMark(epoch, Sources.NO_SEQUENCE, 0, historyEpoch, List.of()));
+          partition,
+          new SourceMark(
+              epoch, Sources.NO_SEQUENCE, 0, historyEpoch, List.of(), List.of(), keepsGaps, 0));
       for (StreamMark mark : replies.get(index).marks()) {
         marks
             .computeIfAbsent(mark.streamId(), ignored -> new HashMap<>())
             .put(
                 partition,
                 new SourceMark(
-                    epoch, mark.sequence(), mark.checksum(), historyEpoch, mark.filters()));
+                    epoch, mark.sequence(), mark.checksum(), historyEpoch, mark.filters(), mark.gaps(), keepsGaps, mark.floor()));
       }
     }
   }
@@ -70,6 +77,22 @@ public final class SourceGroup {
         .filter(entry -> !slices.hasPartition(entry.getKey()))
         .mapToLong(entry -> entry.getValue().historyEpoch())
         .sum();
+  }
+
+  /**
+   * Returns a sum that rises whenever an override may have lost messages in {@code slices}. It is
+   * empty if one of their nodes does not report it.
+   */
+  public OptionalLong sumOverrideEpochs(SliceMap slices) {
+    long sum = 0;
+    for (int partition : slices.listPartitions()) {
+      Long overrideEpoch = overrideEpochsByPartition.get(partition);
+      if (overrideEpoch == null) {
+        return OptionalLong.empty();
+      }
+      sum += overrideEpoch;
+    }
+    return OptionalLong.of(sum);
   }
 
   /** Returns whether this open has seen a restore that a partition of {@code other} had not. */

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import java.util.IdentityHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
@@ -139,6 +140,7 @@ public final class FakeCluster implements AutoCloseable {
   private final Map<MarkKey, SourceMark> marks = new HashMap<>();
   private final Map<MarkKey, List<SequenceGap>> gaps = new HashMap<>();
   private final Map<String, Set<Long>> sequencesByKey = new HashMap<>();
+  private final Map<byte[], Integer> stalledFrames = new IdentityHashMap<>();
   private final Set<String> verifiedPositions = new HashSet<>();
   private final List<List<Output>> outputsByPartition = new ArrayList<>();
   private final long[] committedCursors = new long[PARTITION_COUNT + 1];
@@ -191,6 +193,23 @@ public final class FakeCluster implements AutoCloseable {
 
   synchronized void setCatalogLeader(int nodeId) {
     leaderIds[Routing.CATALOG_GROUP] = nodeId;
+  }
+
+  /** Lets the frames with stalled messages arrive, as after a network fault, without answers. */
+  synchronized void deliverStalledFrames() {
+    stalledFrames.forEach(
+        (frame, partition) -> {
+          MessageCursor message =
+              new MessageCursor().wrap(frame, Frames.HEADER_BYTES, frame.length);
+          while (message.advance()) {
+            applyMessage(partition, message);
+          }
+        });
+    stalledFrames.clear();
+  }
+
+  synchronized boolean hasStalledFrame() {
+    return !stalledFrames.isEmpty();
   }
 
   synchronized void forgetMarks() {
@@ -278,6 +297,7 @@ public final class FakeCluster implements AutoCloseable {
         message.advance() && !(losesAnswers && random.nextInt(20) == 0);
         ordinal++) {
       if (stalledStreamIds.contains(message.getStreamId())) {
+        stalledFrames.put(frame, partition);
         continue;
       }
       WireWriter result = results.get(random.nextInt(results.size()));
@@ -322,7 +342,8 @@ public final class FakeCluster implements AutoCloseable {
       throw new PawlException(ErrorCode.SOURCE_MISMATCH, "other content");
     } else if (message.getSequence() <= mark.sequence()) {
       return Outcome.DUPLICATE;
-    } else if (message.getPreviousSequence() != mark.sequence()) {
+    } else if (message.getPreviousSequence() != mark.sequence()
+        && message.getPreviousSequence() != Sources.ANY_SEQUENCE) {
       throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
     } else if (!marks.containsKey(key) && !isAccepted(message.getEpoch())) {
       throw new PawlException(ErrorCode.SOURCE_EXPIRED, "expired");
@@ -433,7 +454,7 @@ public final class FakeCluster implements AutoCloseable {
               0,
               restoredFilters,
               List.copyOf(gaps.getOrDefault(key, List.of())),
-              /* keepsGaps= */ true));
+              /* keepsGaps= */ true, /* floor= */ 0));
       return marks.get(key);
     } else if (request instanceof ClaimIdempotencyKey claim) {
       MarkKey key = new MarkKey(group, claim.streamId(), claim.keyId());

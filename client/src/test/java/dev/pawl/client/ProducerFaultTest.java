@@ -36,7 +36,7 @@ class ProducerFaultTest extends FakeClusterTestBase {
 
     assertThat(statuses).containsOnly(SendStatus.APPLIED);
     assertThat(cluster.getPayloads()).hasSize(MESSAGE_COUNT).doesNotHaveDuplicates();
-    assertKeyOrder(statuses);
+    assertKeyOrder();
   }
 
   @ParameterizedTest
@@ -68,7 +68,7 @@ class ProducerFaultTest extends FakeClusterTestBase {
       }
     }
     assertThat(statuses).contains(SendStatus.APPLIED, SendStatus.REJECTED);
-    assertKeyOrder(statuses);
+    assertKeyOrder();
   }
 
   @ParameterizedTest
@@ -156,15 +156,13 @@ class ProducerFaultTest extends FakeClusterTestBase {
     return statuses;
   }
 
-  private void assertKeyOrder(SendStatus[] statuses) {
+  private void assertKeyOrder() {
     Map<String, List<Integer>> indexesByKey = new HashMap<>();
     for (Output output : cluster.getOutputs()) {
       int index = Integer.parseInt(new String(output.payload(), UTF_8));
-      if (statuses[index].isAcknowledged()) {
-        indexesByKey
-            .computeIfAbsent(output.stream() + output.key(), key -> new ArrayList<>())
-            .add(index);
-      }
+      indexesByKey
+          .computeIfAbsent(output.stream() + output.key(), key -> new ArrayList<>())
+          .add(index);
     }
     assertThat(indexesByKey.values()).allSatisfy(indexes -> assertThat(indexes).isSorted());
   }

@@ -81,6 +81,27 @@ class IntakeTest {
   }
 
   @Test
+  void messageThatFollowsAnyMarkKeepsADelayedOneFromApplying() {
+    long source = PartitionFixture.SOURCE_ID;
+    assertThat(sendAfterAnyMark(source, Sources.NO_EPOCH, 2)).startsWith("SOURCE_EXPIRED");
+    assertThat(sendAfterAnyMark(source, getEpoch(), 2)).isEqualTo("APPLIED");
+    assertThat(send(source, getEpoch(), 0, "append a")).isEqualTo("DUPLICATE");
+    assertThat(sendAfterAnyMark(source, getEpoch(), 5)).isEqualTo("APPLIED");
+    assertThat(send(source, Sources.NO_EPOCH, 3, "append b")).isEqualTo("DUPLICATE");
+    assertThat(sendAfterAnyMark(source, getEpoch(), 5)).isEqualTo("DUPLICATE");
+
+    long named = Sources.getNamedId("file");
+    fixture.call(new OpenSource(1, named, 5, null));
+    assertThat(sendAfterAnyMark(named, 5, 2)).startsWith("OUT_OF_ORDER");
+  }
+
+  private String sendAfterAnyMark(long sourceId, long epoch, long sequence) {
+    return fixture.getOutcome(
+        fixture.await(
+            fixture.submit(1, sourceId, epoch, Sources.ANY_SEQUENCE, sequence, "k", "append c")));
+  }
+
+  @Test
   void refusesGapsOtherContentAndFencedEpochs() {
     long source = Sources.getNamedId("file");
     assertThat(send(source, 5, 0, "append a")).startsWith("SOURCE_EXPIRED");
@@ -92,7 +113,7 @@ class IntakeTest {
     fixture.restart();
 
     assertThat(fixture.call(new OpenSource(1, source, 6, null)))
-        .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0, List.of(), List.of(), true));
+        .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0, List.of(), List.of(), true, 0));
     assertThat(send(source, 5, 1, "append b")).startsWith("SOURCE_FENCED");
   }
 
@@ -120,7 +141,7 @@ class IntakeTest {
     assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 4, null)).highestEpoch())
         .isEqualTo(5);
     assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6, null)).marks())
-        .containsExactly(new StreamMark(1, 0, "append a".hashCode(), List.of()));
+        .containsExactly(new StreamMark(1, 0, "append a".hashCode(), List.of(), List.of(), 0));
     assertThat(send(source, older, 1, "append b")).startsWith("SOURCE_FENCED");
     assertThat(send(source, newer, 1, "append b")).isEqualTo("APPLIED");
     assertThat(fixture.getState("k")).isEqualTo("ab");

@@ -274,9 +274,13 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   }
 
   long submit(int streamId, long sourceId, long epoch, long sequence, String key, String script) {
+    return submit(streamId, sourceId, epoch, sequence - 1, sequence, key, script);
+  }
+
+  long submit(int streamId, long sourceId, long epoch, long previousSequence, long sequence, String key, String script) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.SEND, ++lastRequestId, 1);
     MessageCursor.writeHeader(
-        frame, streamId, sourceId, epoch, sequence - 1, sequence, script.hashCode());
+        frame, streamId, sourceId, epoch, previousSequence, sequence, script.hashCode());
     engine.onClientFrame(this, frame.writeString(key).writeString(script).toByteArray());
     return lastRequestId;
   }

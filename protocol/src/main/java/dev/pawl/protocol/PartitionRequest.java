@@ -52,6 +52,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param historyEpoch see {@link HistoryEpoch}
    * @param keepsGaps whether the partition takes {@link Sources#FIRST_OF_OPEN}
+   * @param floor below it, the partition has forgotten which sequences were skipped
    */
   record SourceMark(
       long epoch,
@@ -60,10 +61,11 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       long historyEpoch,
       List<SourceFilter> filters,
       List<SequenceGap> gaps,
-      boolean keepsGaps) {
+      boolean keepsGaps,
+      long floor) {
     public SourceMark(
         long epoch, long sequence, int checksum, long historyEpoch, List<SourceFilter> filters) {
-      this(epoch, sequence, checksum, historyEpoch, filters, List.of(), false);
+      this(epoch, sequence, checksum, historyEpoch, filters, List.of(), false, 0);
     }
 
     /** Returns the last applied message here, if there is one, and that of each filter. */
@@ -99,11 +101,13 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param highestEpoch the request's, unless a mark has a higher one
    * @param finishedStreamId a restored stream with a higher id is not covered
+   * @param keepsGaps see {@link SourceMark}
+   * @param overrideEpoch the part of {@code historyEpoch} that no restore changes, if it is known
    */
   record OpenedMarks(
-      List<StreamMark> marks, long highestEpoch, long historyEpoch, int finishedStreamId) {}
+      List<StreamMark> marks, long highestEpoch, long historyEpoch, int finishedStreamId, boolean keepsGaps, @Nullable Long overrideEpoch) {}
 
-  record StreamMark(int streamId, long sequence, int checksum, List<SourceFilter> filters) {}
+  record StreamMark(int streamId, long sequence, int checksum, List<SourceFilter> filters, List<SequenceGap> gaps, long floor) {}
 
   /** Lists the named sources with the lowest ids above {@code afterId}. */
   @Operation(roles = READ, effect = NONE)

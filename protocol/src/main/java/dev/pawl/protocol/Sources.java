@@ -20,6 +20,12 @@ public final class Sources {
   /** The previous sequence of a source's first message to a partition. Sequences start at 0. */
   public static final long NO_SEQUENCE = -1;
 
+  /**
+   * The previous sequence of an ephemeral source's message that follows an unknown outcome. It
+   * needs an epoch, and applies after any mark, so that a delayed earlier message never does.
+   */
+  public static final long ANY_SEQUENCE = -2;
+
   /** The epoch of an ephemeral source's later messages, which apply only if there is a mark. */
   public static final long NO_EPOCH = -1;
 
@@ -72,6 +78,11 @@ public final class Sources {
     return Partitioner.computeHash(
             sourceId, (long) partitionCount << 32 | partition, Bytes.EMPTY, 0, 0)
         | 1;
+  }
+
+  /** Returns the id of the mark that holds the floor of a source or filter. */
+  public static long getFloorId(long sourceId) {
+    return getFilterId(sourceId, 0, 0);
   }
 
   public static boolean isNamed(long sourceId) {

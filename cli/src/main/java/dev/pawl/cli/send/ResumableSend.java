@@ -39,6 +39,7 @@ final class ResumableSend {
     this.buffer = buffer;
 
     source = producer.openSource(streamId, sourceName);
+    source.disableGapRecords();
   }
 
   /** May be called again with another reader, if the input did not match the marks. */

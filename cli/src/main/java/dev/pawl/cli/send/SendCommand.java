@@ -147,6 +147,7 @@ public final class SendCommand extends OneStreamCommand {
       if (sourceName == null) {
         SequencedSource sequenced = producer.createSequencedSource();
         EphemeralSource ephemeral = producer.createSource(streamId);
+        ephemeral.stopAtFailure();
         sendRows(
             reader,
             buffer,

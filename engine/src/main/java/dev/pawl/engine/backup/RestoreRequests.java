@@ -1,5 +1,6 @@
 package dev.pawl.engine.backup;
 
+import dev.pawl.engine.intake.SourceFloors;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
@@ -281,7 +282,7 @@ final class RestoreRequests {
   private void appendMark(ActiveStream stream, SavedMark item) {
     for (SequenceGap gap : item.gaps()) {
       log.appendMark(stream, item.sourceId(), gap.previousSequence(), 0);
-      log.appendSourceGap(stream, item.sourceId(), gap.nextSequence());
+      new SourceFloors(state, log, directory).appendGap(stream, item.sourceId(), gap.nextSequence());
     }
     log.appendMark(stream, item.sourceId(), item.sequence(), item.checksum());
     if (item.isFilter()) {

@@ -40,6 +40,7 @@ final class ProducerDeduplicator implements Deduplicator {
   private final StorageQuotas quotas;
   private final ProducerSequences marks;
   private final SourceFilters filters;
+  private final SourceFloors floors;
 
   ProducerDeduplicator(
       PartitionState state,
@@ -53,6 +54,7 @@ final class ProducerDeduplicator implements Deduplicator {
     this.directory = directory;
     this.quotas = quotas;
     marks = state.getMarks();
+    floors = new SourceFloors(state, log, directory);
   }
 
   @Override
@@ -130,7 +132,7 @@ final class ProducerDeduplicator implements Deduplicator {
         && (message.getEpoch() & Sources.FIRST_OF_OPEN) != 0
         && message.getSequence() - 1 > message.getPreviousSequence()
         && directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)) {
-      log.appendSourceGap(stream, message.getSourceId(), message.getSequence());
+      floors.appendGap(stream, message.getSourceId(), message.getSequence());
     }
     log.appendMark(stream, message.getSourceId(), message.getSequence(), message.getChecksum());
   }
@@ -138,6 +140,7 @@ final class ProducerDeduplicator implements Deduplicator {
   /** Returns why the message is neither the next of its source nor a duplicate, or null. */
   private @Nullable Failure checkMark(MessageCursor message, Tenant tenant, int mark) {
     boolean isNamed = Sources.isNamed(message.getSourceId());
+    boolean followsAny = !isNamed && message.getPreviousSequence() == Sources.ANY_SEQUENCE;
     if (mark == ProducerSequences.NO_SLOT) {
       if (isNamed) {
         if ((message.getEpoch() & Sources.OPEN_ON_DEMAND) == 0) {
@@ -147,7 +150,7 @@ final class ProducerDeduplicator implements Deduplicator {
             opensOnDemand(message) ? quotas.checkOpen(tenant, message.getStreamId()) : null;
         return refusal == null ? OUT_OF_ORDER : refusal;
       }
-      if (message.getPreviousSequence() != Sources.NO_SEQUENCE) {
+      if (message.getPreviousSequence() != Sources.NO_SEQUENCE && !followsAny) {
         return OUT_OF_ORDER;
       }
       return isEpochValid(message.getEpoch()) ? quotas.checkNewSource(tenant) : EXPIRED;
@@ -159,7 +162,7 @@ final class ProducerDeduplicator implements Deduplicator {
     if (message.getSequence() == lastSequence && message.getChecksum() != marks.getChecksum(mark)) {
       return MISMATCH;
     }
-    return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence
+    return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence || followsAny
         ? null
         : OUT_OF_ORDER;
   }

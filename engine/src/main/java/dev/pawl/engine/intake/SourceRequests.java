@@ -52,6 +52,7 @@ final class SourceRequests {
   private final LeaderLog log;
   private final StreamDirectory directory;
   private final SourceFilters filters;
+  private final SourceFloors floors;
   private final StorageQuotas quotas;
   private final StreamOutages outages;
 
@@ -72,6 +73,7 @@ final class SourceRequests {
     this.directory = directory;
     this.filters = filters;
     this.quotas = quotas;
+    floors = new SourceFloors(state, log, directory);
   }
 
   void issueEpoch(Call call) {
@@ -95,15 +97,17 @@ final class SourceRequests {
         RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), request.sourceId(), epoch);
     keepName(call, request.sourceId(), request.name());
     mark = marks.find(stream.id(), request.sourceId());
+    List<SourceFilter> ownFilters = filters.listFilters(stream.id(), request.sourceId());
     call.replyAfterCommit(
         new SourceMark(
             epoch,
             marks.getSequence(mark),
             marks.getChecksum(mark),
             getHistoryEpoch(),
-            filters.listFilters(stream.id(), request.sourceId()),
+            ownFilters,
             state.getSourceGaps().listGaps(stream.id(), request.sourceId()),
-            directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS)));
+            directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS),
+ floors.getFloor(stream.id(), request.sourceId(), ownFilters)));
   }
 
   private boolean canReach(Principal principal, StreamState stream) {
@@ -138,12 +142,15 @@ final class SourceRequests {
     long highestEpoch = request.epoch();
     for (StreamState stream : streams) {
       int mark = marks.find(stream.getId(), request.sourceId());
+      List<SourceFilter> ownFilters = filters.listFilters(stream.getId(), request.sourceId());
       opened.add(
           new StreamMark(
               stream.getId(),
               marks.getSequence(mark),
               marks.getChecksum(mark),
-              filters.listFilters(stream.getId(), request.sourceId())));
+              ownFilters,
+              state.getSourceGaps().listGaps(stream.getId(), request.sourceId()),
+              floors.getFloor(stream.getId(), request.sourceId(), ownFilters)));
       highestEpoch = Math.max(highestEpoch, marks.getEpoch(mark));
       if (marks.getEpoch(mark) < request.epoch()) {
         log.append(RecordType.OPEN_SOURCE, stream, request.sourceId(), request.epoch());
@@ -151,7 +158,8 @@ final class SourceRequests {
     }
     call.replyAfterConfirmation(
         new OpenedMarks(
-            opened, highestEpoch, getHistoryEpoch(), definitions.getFinishedStreamId()));
+            opened, highestEpoch, getHistoryEpoch(), definitions.getFinishedStreamId(),
+ definitions.isEnabled(ClusterFeature.SOURCE_FENCES), getOverrideEpoch()));
   }
 
   void reportHistoryEpoch(Call call) {
@@ -160,13 +168,17 @@ final class SourceRequests {
 
   /** Returns a number that changes whenever acknowledged messages may have been lost. */
   private long getHistoryEpoch() {
-    Definitions definitions = directory.getDefinitions();
-    // Kafka sources sum these, and must not take an added partition for a loss.
-    boolean isOriginal = partitionId <= definitions.getPartitioner().partitionCount();
+    return getOverrideEpoch() + (isOriginal() ? directory.getDefinitions().getRestoreEpoch() : 0);
+  }
+
+  /** Kafka sources sum the epochs, and must not take an added partition for a loss. */
+  private long getOverrideEpoch() {
     return replica.getHistoryEpoch()
-        + (isOriginal
-            ? definitions.getRestoreEpoch()
-            : -definitions.getFirstHistoryEpoch(partitionId));
+        - (isOriginal() ? 0 : directory.getDefinitions().getFirstHistoryEpoch(partitionId));
+  }
+
+  private boolean isOriginal() {
+    return partitionId <= directory.getDefinitions().getPartitioner().partitionCount();
   }
 
   private static void requireNamedSource(long sourceId, long epoch) {
@@ -232,8 +244,12 @@ final class SourceRequests {
   }
 
   private void dropMark(ActiveStream stream, long sourceId) {
-    log.appendToOpenEntry(
-        RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), sourceId, 0);
+    for (long markId : new long[] {sourceId, Sources.getFloorId(sourceId)}) {
+      if (state.getMarks().find(stream.id(), markId) != ProducerSequences.NO_SLOT) {
+        log.appendToOpenEntry(
+            RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), markId, 0);
+      }
+    }
   }
 
   void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {

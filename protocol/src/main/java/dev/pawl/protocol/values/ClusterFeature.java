@@ -115,6 +115,9 @@ public enum ClusterFeature {
   /** The catalog has the time of the last backup. */
   BACKUP_AGE(5),
 
+  /** An ephemeral source outlasts an unknown outcome, and a source group has gaps. */
+  SOURCE_FENCES(6),
+
   /** A module version may be marked as aborted. */
   ABORTED_VERSIONS(6),
 

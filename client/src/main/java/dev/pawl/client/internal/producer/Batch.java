@@ -255,7 +255,7 @@ final class Batch {
   }
 
   private static boolean lacksEpoch(long epoch, long previousSequence) {
-    return previousSequence == Sources.NO_SEQUENCE && epoch == Sources.NO_EPOCH;
+    return previousSequence <= Sources.NO_SEQUENCE && epoch == Sources.NO_EPOCH;
   }
 
   private int getStartOffset(int index) {

@@ -1,5 +1,6 @@
 package dev.pawl.client.internal.producer;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.internal.message.SendListener;
@@ -36,11 +37,18 @@ final class Completions {
     statuses[size++] = (byte) status.ordinal();
   }
 
-  /** Runs and removes every callback. One that throws is reported, and stops no other. */
+  /**
+   * Runs and removes every callback. One that throws is reported, and stops no other.
+   *
+   * @param reportedFailureCount rises before the callback of each failure
+   */
   @SuppressWarnings("ReferenceEquality") // A series belongs to one callback object.
-  void runAll() {
+  void runAll(AtomicLong reportedFailureCount) {
     for (int index = 0; index < size; index++) {
       SendListener callback = requireNonNull(callbacks[index]);
+      if (failures[index] != null) {
+        reportedFailureCount.incrementAndGet();
+      }
       try {
         try {
           callback.onOutcome(tags[index], STATUSES[statuses[index]], failures[index]);

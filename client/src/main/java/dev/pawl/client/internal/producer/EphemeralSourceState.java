@@ -1,5 +1,6 @@
 package dev.pawl.client.internal.producer;
 
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.client.internal.message.OutgoingMessage;
 import dev.pawl.client.internal.message.SendListener;
 import dev.pawl.client.internal.message.SendOutcome;
@@ -15,13 +16,28 @@ public final class EphemeralSourceState extends StreamSource {
    */
   private static final long MAX_IDLE_MILLIS = Sources.EPHEMERAL_RETENTION_MILLIS / 4;
 
-  /**
-   * The index of a batch's first message on a source partition. A single send is a batch of one.
-   */
-  static final long FIRST_OF_BATCH = 0;
+  /** The {@code knownFailureCount} of a message that may follow any failure that has ended. */
+  static final long ALL_FAILURES = Long.MAX_VALUE;
+
+  /** The {@code knownFailureCount} of a message that may follow no failure. */
+  static final long NO_FAILURE = 0;
+
+  private volatile boolean stopsAtFailure;
 
   public EphemeralSourceState(Sender sender, StreamRouting routing) {
     super(sender, routing);
+  }
+
+  public void stopAtFailure() {
+    stopsAtFailure = true;
+  }
+
+  /**
+   * Returns the argument for {@link #admit} of a send that begins now. That send must not overtake
+   * a message whose failure its caller could not know of.
+   */
+  public long getKnownFailureCount() {
+    return stopsAtFailure ? NO_FAILURE : sender.getReportedFailureCount();
   }
 
   @Override
@@ -42,7 +58,7 @@ public final class EphemeralSourceState extends StreamSource {
   @Override
   void admit(
       SourcePartitionState sourcePartition,
-      long indexInBatch,
+      long knownFailureCount,
       int checksum,
       OutgoingMessage message,
       SendListener callback,
@@ -50,20 +66,20 @@ public final class EphemeralSourceState extends StreamSource {
     long sequence = sender.createSequence();
     SourcePartitionState.Fault fault = sourcePartition.fault;
     if (fault != null) {
-      if (!sourcePartition.isDrained() || indexInBatch != FIRST_OF_BATCH) {
+      if (!sourcePartition.isDrained() || knownFailureCount < sourcePartition.lastFailureOrdinal) {
         sender.complete(callback, tag, SendOutcome.REJECTED, fault.describeForLaterMessage());
         return;
       }
       // A quota refusal keeps the identity, because each new one counts against another quota.
       if (sourcePartition.hasUnknownOutcome() || fault.isAboutIdentity()) {
-        sourcePartition.renew(createSourceId());
+        renew(sourcePartition);
       } else {
         sourcePartition.rewind();
       }
     }
     if (sender.getSubmitTimeMillis() - sourcePartition.markedAtMillis > MAX_IDLE_MILLIS
         && sourcePartition.isDrained()) {
-      sourcePartition.renew(createSourceId());
+      renew(sourcePartition);
     }
 
     sender.append(
@@ -80,6 +96,15 @@ public final class EphemeralSourceState extends StreamSource {
   @Override
   void refuseOversized(Failure failure, SendListener callback, long tag) {
     sender.complete(callback, tag, SendOutcome.REJECTED, failure);
+  }
+
+  /** Under a new identity, nothing would keep a delayed message from applying after later ones. */
+  private void renew(SourcePartitionState sourcePartition) {
+    if (sourcePartition.mayHaveDelayedMessage() && sender.isEnabled(ClusterFeature.SOURCE_FENCES)) {
+      sourcePartition.renew(sourcePartition.sourceId, Sources.ANY_SEQUENCE);
+    } else {
+      sourcePartition.renew(createSourceId(), Sources.NO_SEQUENCE);
+    }
   }
 
   private long createSourceId() {

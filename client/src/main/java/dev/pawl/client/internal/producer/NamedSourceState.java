@@ -36,6 +36,11 @@ public final class NamedSourceState extends StreamSource {
    */
   private final boolean[] isReplaying;
 
+  /** Likewise: whether it has sent the mark's own message, and so has started at or before it. */
+  private final boolean[] hasRepeatedMark;
+
+  private volatile boolean recordsGaps = true;
+
   /** The total size of the source partitions' {@link UnappliedSequences}. */
   private int unappliedCount;
 
@@ -52,7 +57,12 @@ public final class NamedSourceState extends StreamSource {
     this.epoch = epoch;
     this.marks = marks;
     isReplaying = new boolean[marks.size()];
+    hasRepeatedMark = new boolean[marks.size()];
     marks.forEach(this::addFilters);
+  }
+
+  public void disableGapRecords() {
+    recordsGaps = false;
   }
 
   public SourceMark getMark(int partition) {
@@ -91,6 +101,12 @@ public final class NamedSourceState extends StreamSource {
       String reason =
           "sequence %d was skipped when the source was opened again, so it cannot apply after sequence %d"
               .formatted(sequence, mark.sequence());
+      sender.complete(
+          callback, tag, SendOutcome.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
+    } else if (sequence < mark.floor() && isCovered(mark, sequence, message)) {
+      String reason =
+          "sequence %d is either applied or was skipped; the partition has forgotten which below sequence %d"
+              .formatted(sequence, mark.floor());
       sender.complete(
           callback, tag, SendOutcome.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
     } else if (sequence <= mark.sequence()) {
@@ -136,17 +152,28 @@ public final class NamedSourceState extends StreamSource {
   }
 
   private boolean isSkipped(SourceMark mark, long sequence, OutgoingMessage message) {
-    if (sequence >= mark.sequence() || !SequenceGap.isInAny(mark.gaps(), sequence)) {
-      return false;
-    }
+    return sequence < mark.sequence()
+        && SequenceGap.isInAny(mark.gaps(), sequence)
+        && !isFiltered(mark, sequence, message);
+  }
+
+  private boolean isCovered(SourceMark mark, long sequence, OutgoingMessage message) {
+    return sequence < mark.sequence() || isFiltered(mark, sequence, message);
+  }
+
+  private boolean isFiltered(SourceMark mark, long sequence, OutgoingMessage message) {
     long keyHash = message.computeKeyHash(routing);
-    return mark.filters().stream().noneMatch(filter -> filter.coversMessage(keyHash, sequence));
+    return mark.filters().stream().anyMatch(filter -> filter.coversMessage(keyHash, sequence));
   }
 
   /** Returns the epoch field of the message that follows {@code previousSequence}. */
   private long getEpoch(SourcePartitionState sourcePartition, long previousSequence) {
-    SourceMark mark = getMark(sourcePartition.partition);
-    return mark.keepsGaps() && previousSequence == mark.sequence()
+    int index = getSliceIndex(sourcePartition.partition);
+    SourceMark mark = marks.get(index);
+    return previousSequence == mark.sequence()
+            && mark.keepsGaps()
+            && recordsGaps
+            && !hasRepeatedMark[index]
         ? epoch | Sources.FIRST_OF_OPEN
         : epoch;
   }
@@ -232,6 +259,7 @@ public final class NamedSourceState extends StreamSource {
       failWithMismatch(mark.sequence());
     }
     isReplaying[index] = sequence < mark.sequence();
+    hasRepeatedMark[index] |= sequence == mark.sequence();
   }
 
   private void addFilters(SourceMark mark) {

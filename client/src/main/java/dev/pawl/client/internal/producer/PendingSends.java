@@ -46,6 +46,7 @@ final class PendingSends {
 
   private Completions completions = new Completions();
   private long pendingBytes;
+  private long failureCount;
 
   /** Only a gateway's producer pays for {@link #collectTokenIds}. Set without the lock. */
   private volatile boolean hasDelegations;
@@ -83,6 +84,9 @@ final class PendingSends {
   }
 
   void complete(SendListener callback, long tag, SendOutcome status, @Nullable Failure failure) {
+    if (failure != null) {
+      failureCount++;
+    }
     completions.add(
         callback instanceof SequencedSend send ? send.end(failure) : callback,
         tag,
@@ -259,6 +263,7 @@ final class PendingSends {
     release(message.sourcePartition(), message.callback(), message.encoded().length);
     SendOutcome status = message.mayBeApplied() ? SendOutcome.UNKNOWN : SendOutcome.REJECTED;
     complete(message.callback(), message.tag(), status, failure);
+    message.sourcePartition().lastFailureOrdinal = failureCount;
   }
 
   /** The cause's own code would say that the message had no effect. */

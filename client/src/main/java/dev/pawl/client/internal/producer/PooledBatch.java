@@ -105,15 +105,15 @@ public final class PooledBatch {
     // A partition has 16 bits, and Long's hash would combine a higher shift with them.
     Long key = (long) next.streamId() << Short.SIZE | partition;
     SourcePartitionPool.Lease lease = leasesByStreamAndPartition.get(key);
-    long indexInBatch = submittedCount;
+    long knownFailureCount = EphemeralSourceState.NO_FAILURE;
     if (lease == null) {
       lease = pool.acquire(routings[submittedCount], partition);
       leasesByStreamAndPartition.put(key, lease);
-      indexInBatch = EphemeralSourceState.FIRST_OF_BATCH;
+      knownFailureCount = EphemeralSourceState.ALL_FAILURES;
     }
     sender.admit(
         lease.sourcePartition(),
-        indexInBatch,
+        knownFailureCount,
         0,
         next.message(),
         callback,

@@ -1,5 +1,7 @@
 package dev.pawl.client.internal.producer;
 
+import dev.pawl.protocol.values.ClusterFeature;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pawl.client.internal.message.OutgoingMessage;
@@ -53,6 +55,7 @@ public final class Sender {
   private final Thread thread = Threads.createDaemon("pawl-producer", this::run);
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSignaled = new AtomicBoolean();
+  private final AtomicLong reportedFailureCount = new AtomicLong();
 
   /**
    * Until this time, the thread leaves the work to callers; 0 once it has resumed. Written under
@@ -114,12 +117,21 @@ public final class Sender {
     return router.getStreamCache().getOwnerId(streamId);
   }
 
+  boolean isEnabled(ClusterFeature feature) {
+    return router.getRouting().clusterVersion() >= feature.getVersion();
+  }
+
   SourceEpochs getEpochs() {
     return epochs;
   }
 
   Duration getDeliveryTimeout() {
     return options.deliveryTimeout();
+  }
+
+  /** Returns how many failures, in the order of their occurrence, have reached their callbacks. */
+  long getReportedFailureCount() {
+    return reportedFailureCount.get();
   }
 
   /** Returns when the current message was submitted. Needs the lock. */
@@ -368,7 +380,7 @@ public final class Sender {
         dueCompletions = pendingSends.swapCompletions(dueCompletions);
         isRunningCallbacks = true;
       }
-      dueCompletions.runAll();
+      dueCompletions.runAll(reportedFailureCount);
       synchronized (this) {
         isRunningCallbacks = false;
         if (waiterCount > 0) {

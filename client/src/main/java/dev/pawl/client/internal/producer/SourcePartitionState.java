@@ -45,6 +45,9 @@ public final class SourcePartitionState {
   @Nullable Backlog backlog;
   @Nullable Fault fault;
 
+  /** The producer's count of failures, including the last of a message that was appended here. */
+  long lastFailureOrdinal;
+
   /**
    * Of a named source, from a failure until its caller has caught up with {@link #lastSequence}.
    */
@@ -54,6 +57,9 @@ public final class SourcePartitionState {
   @Nullable SourcePartitionState nextIdle;
 
   private long lastUnknownSequence = Sources.NO_SEQUENCE;
+
+  /** Whether a message of this identity has ever ended as unknown, and so may yet arrive. */
+  private boolean mayHaveDelayedMessage;
 
   SourcePartitionState(Source source, int partition, long sourceId, long lastSequence) {
     this.source = source;
@@ -73,6 +79,11 @@ public final class SourcePartitionState {
 
   void recordUnknownOutcome(long sequence) {
     lastUnknownSequence = Math.max(lastUnknownSequence, sequence);
+    mayHaveDelayedMessage = true;
+  }
+
+  boolean mayHaveDelayedMessage() {
+    return mayHaveDelayedMessage;
   }
 
   boolean hasUnknownOutcome() {
@@ -90,10 +101,10 @@ public final class SourcePartitionState {
     fault = null;
   }
 
-  /** Restarts a drained source partition under another identity. */
-  void renew(long newSourceId) {
+  /** Restarts a drained source partition, with a message that needs no mark. */
+  void renew(long newSourceId, long previousSequence) {
     sourceId = newSourceId;
-    lastSequence = Sources.NO_SEQUENCE;
+    lastSequence = previousSequence;
     lastUnknownSequence = Sources.NO_SEQUENCE;
     markedAtMillis = Threads.getMonotonicMillis();
     fault = null;

@@ -19,7 +19,8 @@ import java.util.TreeMap;
 /**
  * The gaps between the ranges of sequences that successive opens of a named source have applied. A
  * source keeps its latest ones. Past the partition's capacity, the tenant that holds the most loses
- * the gaps of its source that has had no new one for the longest.
+ * the gaps of its source that has had no new one for the longest. The leader keeps a floor for what
+ * is forgotten.
  *
  * <pre>
  * row:    | for each source, in that order: tenant, stream, source u64, its gaps, sized |
@@ -27,6 +28,9 @@ import java.util.TreeMap;
  * </pre>
  */
 public final class SourceGaps implements RowKind {
+  /** Gaps of a source have been forgotten, and the last of them ended at {@code sequence}. */
+  public record Floor(int streamId, long sourceId, long sequence) {}
+
   private record Key(int streamId, long sourceId) {}
 
   private static final class Entry {
@@ -51,6 +55,7 @@ public final class SourceGaps implements RowKind {
   /** Sorted, so that every replica picks the same one of two equal tenants. */
   private final Map<Integer, Long> bytesByTenantId = new TreeMap<>();
 
+  private final List<Floor> lastFloors = new ArrayList<>();
   private long sizeBytes;
   private boolean isDirty;
 
@@ -71,6 +76,10 @@ public final class SourceGaps implements RowKind {
   public void add(int tenantId, int streamId, long sourceId, SequenceGap newGap) {
     List<SequenceGap> gaps = new ArrayList<>(listGaps(streamId, sourceId));
     gaps.add(newGap);
+    lastFloors.clear();
+    if (gaps.size() > Limits.MAX_GAPS_PER_SOURCE) {
+      lastFloors.add(new Floor(streamId, sourceId, gaps.getFirst().nextSequence()));
+    }
     WireWriter writer = new WireWriter();
     for (SequenceGap gap :
         gaps.subList(Math.max(0, gaps.size() - Limits.MAX_GAPS_PER_SOURCE), gaps.size())) {
@@ -85,6 +94,11 @@ public final class SourceGaps implements RowKind {
     }
   }
 
+  /** Returns what the last {@link #add} has forgotten. */
+  public List<Floor> listLastFloors() {
+    return List.copyOf(lastFloors);
+  }
+
   private void removeOldestOfLargestTenant() {
     int tenantId =
         Collections.max(bytesByTenantId.entrySet(), Map.Entry.comparingByValue()).getKey();
@@ -94,6 +108,8 @@ public final class SourceGaps implements RowKind {
             .findFirst()
             .orElseThrow()
             .getKey();
+    long floor = listGaps(oldest.streamId(), oldest.sourceId()).getLast().nextSequence();
+    lastFloors.add(new Floor(oldest.streamId(), oldest.sourceId(), floor));
     remove(oldest.streamId(), oldest.sourceId());
   }
 
