@@ -9,8 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * lives. It numbers them itself. Thread-safe.
  *
  * <p>When a message fails, so do the later ones for the same partition that are pending, or whose
- * send began before its callback. Then the source goes on by itself: sending a rejected message again is always safe. Sending an {@link
- * SendStatus#UNKNOWN} one again may apply it twice; a {@link NamedSource} can repeat those too.
+ * send began before its callback. Then the source goes on by itself: sending a rejected message
+ * again is always safe. Sending an {@link SendStatus#UNKNOWN} one again may apply it twice; a
+ * {@link NamedSource} can repeat those too.
  */
 public final class EphemeralSource {
   final EphemeralSourceState state;
@@ -41,11 +42,13 @@ public final class EphemeralSource {
 
   /** Sends without allocating, and first waits if this source's share of the buffer is full. */
   public void send(Message message, SendCallback callback, long tag) {
-    state.sender.submit(state, state.getKnownFailureCount(), 0, message, callback, tag, /* mayBlock= */ true);
+    state.sender.submit(
+        state, state.getKnownFailureCount(), 0, message, callback, tag, /* mayBlock= */ true);
   }
 
   /** Sends without allocating or waiting. Returns false, with no effect, if the share is full. */
   public boolean trySend(Message message, SendCallback callback, long tag) {
-    return state.sender.submit(state, state.getKnownFailureCount(), 0, message, callback, tag, /* mayBlock= */ false);
+    return state.sender.submit(
+        state, state.getKnownFailureCount(), 0, message, callback, tag, /* mayBlock= */ false);
   }
 }

@@ -59,7 +59,13 @@ public final class SendBuffer implements AutoCloseable {
    */
   public void add(EphemeralSource source, Message message, long tag) {
     addEntry(
-        source.state, message.getPartition(source.state.routing), source.state.getKnownFailureCount(), 0, message, callback, tag);
+        source.state,
+        message.getPartition(source.state.routing),
+        source.state.getKnownFailureCount(),
+        0,
+        message,
+        callback,
+        tag);
   }
 
   /** Like {@link #add(EphemeralSource, Message, long)}, for {@link NamedSource#send}. */

@@ -1,6 +1,5 @@
 package dev.pawl.client;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,14 @@ public final class SourceGroup {
             .put(
                 partition,
                 new SourceMark(
-                    epoch, mark.sequence(), mark.checksum(), historyEpoch, mark.filters(), mark.gaps(), keepsGaps, mark.floor()));
+                    epoch,
+                    mark.sequence(),
+                    mark.checksum(),
+                    historyEpoch,
+                    mark.filters(),
+                    mark.gaps(),
+                    keepsGaps,
+                    mark.floor()));
       }
     }
   }

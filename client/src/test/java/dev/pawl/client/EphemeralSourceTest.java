@@ -1,17 +1,17 @@
 package dev.pawl.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import static dev.pawl.client.SendStatus.APPLIED;
 import static dev.pawl.client.SendStatus.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The order of an ephemeral source's messages around a failure. */
 class EphemeralSourceTest extends FakeClusterTestBase {
@@ -46,7 +46,8 @@ class EphemeralSourceTest extends FakeClusterTestBase {
     cluster.setLeader(0);
     CompletableFuture<SendResult> first = source.send(createMessage("key", "first"));
     List<SendStatus> statuses = new CopyOnWriteArrayList<>();
-    try (SendBuffer buffer = producer.createSendBuffer((tag, status, cause) -> statuses.add(status))) {
+    try (SendBuffer buffer =
+        producer.createSendBuffer((tag, status, cause) -> statuses.add(status))) {
       buffer.add(source, createMessage("key", "second"), 0);
       cluster.setLeader(1);
       assertEnds(first, REJECTED, ErrorCode.QUOTA_EXCEEDED);

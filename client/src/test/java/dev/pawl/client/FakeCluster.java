@@ -1,6 +1,5 @@
 package dev.pawl.client;
 
-import java.util.IdentityHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
@@ -56,6 +55,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -140,7 +140,7 @@ public final class FakeCluster implements AutoCloseable {
   private final Map<MarkKey, SourceMark> marks = new HashMap<>();
   private final Map<MarkKey, List<SequenceGap>> gaps = new HashMap<>();
   private final Map<String, Set<Long>> sequencesByKey = new HashMap<>();
-  private final Map<byte[], Integer> stalledFrames = new IdentityHashMap<>();
+  private final IdentityHashMap<byte[], Integer> stalledFrames = new IdentityHashMap<>();
   private final Set<String> verifiedPositions = new HashSet<>();
   private final List<List<Output>> outputsByPartition = new ArrayList<>();
   private final long[] committedCursors = new long[PARTITION_COUNT + 1];
@@ -454,7 +454,8 @@ public final class FakeCluster implements AutoCloseable {
               0,
               restoredFilters,
               List.copyOf(gaps.getOrDefault(key, List.of())),
-              /* keepsGaps= */ true, /* floor= */ 0));
+              /* keepsGaps= */ true,
+              /* floor= */ 0));
       return marks.get(key);
     } else if (request instanceof ClaimIdempotencyKey claim) {
       MarkKey key = new MarkKey(group, claim.streamId(), claim.keyId());

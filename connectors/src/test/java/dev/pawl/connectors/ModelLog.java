@@ -100,6 +100,19 @@ final class ModelLog {
     startOffsetsByEpoch.put(epoch, endOffset);
   }
 
+  /** Elects a new replica, which knows only the epochs of the batches that it has copied. */
+  void movePartition() {
+    int nextEpoch = getEpoch() + 1;
+    NavigableMap<Integer, Long> copied = new TreeMap<>();
+    LongStream.range(startOffset, endOffset)
+        .filter(offset -> recordsByOffset.containsKey(offset) || markerOffsets.contains(offset))
+        .forEach(offset -> copied.putIfAbsent(findEpoch(offset), offset));
+    copied.put(nextEpoch, endOffset);
+    copied.put(copied.firstKey(), startOffset);
+    startOffsetsByEpoch.clear();
+    startOffsetsByEpoch.putAll(copied);
+  }
+
   /** Kafka forgets an epoch with its last record. */
   void deleteBefore(long offset) {
     int firstEpoch = findEpoch(offset);

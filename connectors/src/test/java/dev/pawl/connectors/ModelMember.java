@@ -52,6 +52,8 @@ final class ModelMember {
 
     /** That of the Pawl cluster which the next member feeds. */
     long clusterId = 1;
+
+    int resetEpoch = LogPosition.NO_EPOCH;
   }
 
   /** A stream of Pawl. */
@@ -114,7 +116,9 @@ final class ModelMember {
     this.log = log;
     this.group = group;
     group.owner = this;
-    start(Resumption.ofNewOwner(Checkpoint.parse(group.offset).withCluster(group.clusterId)));
+    start(
+        Resumption.ofNewOwner(
+            Checkpoint.parse(group.offset).withCluster(group.clusterId), group.resetEpoch));
   }
 
   PartitionProgress getProgress() {

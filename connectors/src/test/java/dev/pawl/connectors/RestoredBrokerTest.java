@@ -81,6 +81,30 @@ class RestoredBrokerTest extends ConnectorTestBase {
   }
 
   @Test
+  void resetToTheOffsetInTheErrorAppliesOrReportsEveryNewRecord() throws Exception {
+    Route route = createStream("reset");
+    TopicPartition partition = createPartition("reset");
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.createSnapshot();
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.restoreSnapshot();
+    writeRounds(partition, "", 3, 4);
+    checkFailure(startSource("reset", "--stream=" + route), "group 'reset' to " + KEY_COUNT + ",");
+
+    kafka.commitOffset("reset", partition, new OffsetAndMetadata(KEY_COUNT));
+    runSourceToEnd(partition, "--stream=" + route);
+
+    // Round 3 has the offsets of round 2, so the marks cover all of it.
+    waitForRounds(route, 1, 2, 4);
+    assertThat(
+            readDeadLettersOf("reset").stream().map(it -> getHeader(it, "pawl-origin")).distinct())
+        .hasSize(KEY_COUNT);
+    assertThat(readDeadLetterErrors("reset")).allMatch(it -> it.startsWith("OUTCOME_UNKNOWN"));
+  }
+
+  @Test
   void routedSourceReportsTheLossAtEveryStart() throws Exception {
     Route route = createStream("routed");
     TopicPartition partition = createPartition("routed");

@@ -174,6 +174,25 @@ class RestoredSourceTest extends ConnectorTestBase {
     waitForRounds(route, 1);
   }
 
+  @Test
+  void restoresOfAnotherTenantDoNotStopASourceWhoseOldRecordsHaveExpired() throws Exception {
+    Route route = createStream("unaffected");
+    createStream("neighbor");
+    TopicPartition partition = createPartition("unaffected");
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.deleteRecordsBefore(partition, KEY_COUNT);
+    String backupId = createBackup();
+
+    for (int round = 2; round <= 3; round++) {
+      replaceTenant(backupId, "neighbor");
+      writeRounds(partition, "", round, round);
+      runSourceToEnd(partition, "--stream=" + route);
+    }
+
+    waitForRounds(route, 1, 2, 3);
+  }
+
   private List<ChildJvm> startSources(Route single) throws IOException {
     return List.of(
         startSource("routed", "--route-by-key-prefix"),

@@ -19,11 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a source on a {@link ModelLog} that loses records. Unless errors stop it, each record that
@@ -32,6 +35,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 @Tag("slow")
 class SourcePositionsTest {
+  private static final Pattern RESET_OFFSET = Pattern.compile("group 'model' to (\\d+)");
+
   enum Fault {
     CRASH,
     /** The member pauses, and its successor starts. */
@@ -39,6 +44,8 @@ class SourcePositionsTest {
     /** Kafka reuses offsets, the expelled members read them, and the cleaner runs. */
     EXPELLED_READ,
     ELECTION,
+    /** A new replica becomes the leader. */
+    MOVE,
     UNCLEAN_ELECTION,
     REUSED_OFFSETS,
     SNAPSHOT,
@@ -65,8 +72,17 @@ class SourcePositionsTest {
     COMPACTED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.COMPACTION)),
     /** No error is allowed. */
     KEYS_COMPACTED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.KEY_COMPACTION)),
+    /** No error is allowed. */
+    MOVED(EnumSet.of(Fault.CRASH, Fault.MOVE, Fault.KEY_COMPACTION)),
+    MOVED_AND_TRUNCATED(
+        EnumSet.of(Fault.CRASH, Fault.MOVE, Fault.KEY_COMPACTION, Fault.UNCLEAN_ELECTION)),
     TRUNCATED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.RETENTION)),
     REUSED(EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.UNCLEAN_ELECTION, Fault.REUSED_OFFSETS)),
+    /** An operator resets the offset as each error says. No error remains. */
+    REUSED_AND_RESET(
+        EnumSet.of(Fault.CRASH, Fault.ELECTION, Fault.REUSED_OFFSETS, Fault.KEY_COMPACTION)),
+    /** Likewise. */
+    ROLLED_BACK_AND_RESET(EnumSet.of(Fault.CRASH, Fault.SNAPSHOT, Fault.SNAPSHOT_RESTORE)),
     REUSED_AND_COMPACTED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.KEY_COMPACTION)),
     EXPELLED(EnumSet.of(Fault.EXPULSION, Fault.EXPELLED_READ, Fault.KEY_COMPACTION)),
     REUSED_AND_EXPIRED(EnumSet.of(Fault.CRASH, Fault.REUSED_OFFSETS, Fault.RETENTION)),
@@ -86,6 +102,10 @@ class SourcePositionsTest {
 
     Mix(Set<Fault> faults) {
       this.faults = List.copyOf(faults);
+    }
+
+    boolean resetsOffset() {
+      return this == REUSED_AND_RESET || this == ROLLED_BACK_AND_RESET;
     }
   }
 
@@ -135,7 +155,10 @@ class SourcePositionsTest {
       try {
         runMember();
       } catch (PawlException e) {
-        if (!mix.faults.contains(Fault.SNAPSHOT_RESTORE) || ++errorCount > 20) {
+        if (mix.resetsOffset() && ++errorCount <= 20) {
+          resetOffset(e);
+          return;
+        } else if (!mix.faults.contains(Fault.SNAPSHOT_RESTORE) || ++errorCount > 20) {
           throw e;
         }
         // A routed source goes on committing while a stream's records wait.
@@ -144,6 +167,18 @@ class SourcePositionsTest {
         }
         member = null;
       }
+    }
+
+    void resetOffset(PawlException error) {
+      Matcher matcher = RESET_OFFSET.matcher(error.getMessage());
+      assertThat(matcher.find()).as(error.getMessage()).isTrue();
+      crash();
+      group.offset =
+          Checkpoint.parse(group.offset)
+              .toUnfenced()
+              .resetTo(Long.parseLong(matcher.group(1)), log.open(), group.checksums, false)
+              .toKafkaOffset();
+      group.resetEpoch = log.getEpoch();
     }
 
     void runMember() {
@@ -178,6 +213,7 @@ class SourcePositionsTest {
           injectFault(Fault.KEY_COMPACTION);
         }
         case ELECTION -> log.electLeader();
+        case MOVE -> log.movePartition();
         case UNCLEAN_ELECTION -> {
           truncate(offset);
           log.electLeader();
@@ -367,6 +403,33 @@ class SourcePositionsTest {
         .containsAll(model.log.recordsByOffset.values().stream().map(ModelLog::getId).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movedPartitionThatLacksACompactedEpochMakesNoDeadLetter(boolean readsAgain) {
+    Model model = new Model(Mix.HARMLESS, 0);
+    model.append(30);
+    model.log.movePartition();
+    model.log.keysById = _ -> -1;
+    model.append(10);
+    model.runToEnd();
+    model.member = null;
+    model.log.movePartition();
+    model.append(1);
+    model.log.findSupersededOffsets(41).forEach(model.log.recordsByOffset::remove);
+    model.log.movePartition();
+    assertThat(model.log.open().hasEpoch(1)).isFalse();
+    if (readsAgain) {
+      model.group.offset =
+          Checkpoint.parse(model.group.offset).rewindTo(0, model.log.open()).toKafkaOffset();
+    }
+    model.append(1);
+
+    model.runToEnd();
+
+    assertThat(model.deadLetterIds).isEmpty();
+    assertThat(model.stream.appliedIds).hasSize(42).doesNotHaveDuplicates();
+  }
+
   @Test
   void copyOfAnExpelledMemberVerifiesNoMarkOfItsSuccessor() {
     Model model = new Model(Mix.HARMLESS, 0);
@@ -433,8 +496,15 @@ class SourcePositionsTest {
       String description = "seed %d with %s".formatted(seed, model.faults);
       assertThat(model.stream.appliedIds).as(description).doesNotHaveDuplicates();
       switch (mix) {
-        case TRUNCATED, EXPELLED, REUSED, REUSED_AND_COMPACTED, ROLLED_BACK_AND_COMPACTED -> {}
-        case COMPACTED, KEYS_COMPACTED, RESTORED, UPGRADED_AND_COMPACTED ->
+        case TRUNCATED,
+            MOVED_AND_TRUNCATED,
+            REUSED_AND_RESET,
+            ROLLED_BACK_AND_RESET,
+            EXPELLED,
+            REUSED,
+            REUSED_AND_COMPACTED,
+            ROLLED_BACK_AND_COMPACTED -> {}
+        case COMPACTED, KEYS_COMPACTED, MOVED, RESTORED, UPGRADED_AND_COMPACTED ->
             assertThat(model.deadLetterIds).as(description).isSubsetOf(model.uncommittedIds);
         case HARMLESS, UPGRADED, ROLLED_BACK, REUSED_AND_EXPIRED ->
             assertThat(model.deadLetterIds).as(description).isEmpty();
@@ -446,7 +516,8 @@ class SourcePositionsTest {
       } else {
         assertThat(mix)
             .as(description)
-            .isNotIn(Mix.HARMLESS, Mix.UPGRADED, Mix.COMPACTED, Mix.KEYS_COMPACTED);
+            .isNotIn(Mix.HARMLESS, Mix.UPGRADED, Mix.COMPACTED, Mix.KEYS_COMPACTED, Mix.MOVED)
+            .matches(it -> !it.resetsOffset());
       }
     }
     assertThat(completedCount).isGreaterThan(200);

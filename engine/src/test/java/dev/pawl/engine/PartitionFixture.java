@@ -277,7 +277,14 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     return submit(streamId, sourceId, epoch, sequence - 1, sequence, key, script);
   }
 
-  long submit(int streamId, long sourceId, long epoch, long previousSequence, long sequence, String key, String script) {
+  long submit(
+      int streamId,
+      long sourceId,
+      long epoch,
+      long previousSequence,
+      long sequence,
+      String key,
+      String script) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.SEND, ++lastRequestId, 1);
     MessageCursor.writeHeader(
         frame, streamId, sourceId, epoch, previousSequence, sequence, script.hashCode());

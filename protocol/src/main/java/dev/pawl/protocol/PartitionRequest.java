@@ -105,9 +105,20 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param overrideEpoch the part of {@code historyEpoch} that no restore changes, if it is known
    */
   record OpenedMarks(
-      List<StreamMark> marks, long highestEpoch, long historyEpoch, int finishedStreamId, boolean keepsGaps, @Nullable Long overrideEpoch) {}
+      List<StreamMark> marks,
+      long highestEpoch,
+      long historyEpoch,
+      int finishedStreamId,
+      boolean keepsGaps,
+      @Nullable Long overrideEpoch) {}
 
-  record StreamMark(int streamId, long sequence, int checksum, List<SourceFilter> filters, List<SequenceGap> gaps, long floor) {}
+  record StreamMark(
+      int streamId,
+      long sequence,
+      int checksum,
+      List<SourceFilter> filters,
+      List<SequenceGap> gaps,
+      long floor) {}
 
   /** Lists the named sources with the lowest ids above {@code afterId}. */
   @Operation(roles = READ, effect = NONE)

@@ -121,7 +121,8 @@ public record KafkaCluster(Map<String, Object> properties) {
   public static Optional<TopicDescription> findTopic(Admin admin, String topic) {
     try {
       return Optional.ofNullable(
-          await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
+          KnownTopics.awaitReply(topic, () -> admin.describeTopics(List.of(topic)).allTopicNames())
+              .get(topic));
     } catch (UnknownTopicOrPartitionException _) {
       return Optional.empty();
     }
@@ -129,7 +130,9 @@ public record KafkaCluster(Map<String, Object> properties) {
 
   public static String fetchCleanupPolicy(Admin admin, String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    return requireNonNull(await(admin.describeConfigs(List.of(resource)).all()).get(resource))
+    return requireNonNull(
+            KnownTopics.awaitReply(topic, () -> admin.describeConfigs(List.of(resource)).all())
+                .get(resource))
         .get(TopicConfig.CLEANUP_POLICY_CONFIG)
         .value();
   }

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *     name was new, which a mark in Pawl can refute
  * @param historyId the {@link HistoryMonitor history} of Pawl in which the records were
  *     acknowledged
- * @param epochEnds the positions at which the last leader epochs before {@code position} ended,
- *     latest first. They show where a log diverges that has lost the epoch of {@code position}
+ * @param epochEnds the positions at which the last leader epochs before {@code position}, or before
+ *     the end of {@code samples}, ended, latest first. They show where a log diverges
  * @param leaderEpoch the latest in which a source has verified the log, or {@link
  *     LogPosition#NO_EPOCH}
  */
@@ -93,12 +93,15 @@ public record Checkpoint(
               + " -?\\d{1,19}(:\\d{1,18}){2})?( \\d{1,19})*");
 
   public Checkpoint {
-    epochEnds =
-        epochEnds.stream()
-            .filter(end -> LogPosition.getEpoch(end) < LogPosition.getEpoch(position))
-            .filter(end -> LogPosition.getOffset(end) <= LogPosition.getOffset(position))
-            .limit(MAX_EPOCH_END_COUNT)
-            .toList();
+    long readEnd = Math.max(position, samples.getEndPosition());
+    epochEnds = listEndsBefore(epochEnds, readEnd).stream().limit(MAX_EPOCH_END_COUNT).toList();
+  }
+
+  static List<Long> listEndsBefore(List<Long> epochEnds, long position) {
+    return epochEnds.stream()
+        .filter(end -> LogPosition.getEpoch(end) < LogPosition.getEpoch(position))
+        .filter(end -> LogPosition.getOffset(end) <= LogPosition.getOffset(position))
+        .toList();
   }
 
   /** Returns the checkpoint of a partition that no source has read. */
@@ -149,6 +152,8 @@ public record Checkpoint(
     }
     String[] fields = offset.metadata().split(" ", -1);
     boolean isVersion2 = fields[0].equals("2");
+    List<Long> epochEnds =
+        Arrays.stream(fields).skip(isVersion2 ? 5 : 12).map(Long::valueOf).toList();
     Checkpoint checkpoint =
         createUnsampled(
             fields[1],
@@ -156,18 +161,19 @@ public record Checkpoint(
             Long.parseLong(fields[2]),
             Boolean.parseBoolean(fields[3]),
             Long.parseLong(fields[4]),
-            Arrays.stream(fields).skip(isVersion2 ? 5 : 12).map(Long::valueOf).toList());
+            epochEnds);
     return isVersion2
         ? checkpoint
         : checkpoint
+            .withSamples(Integer.parseInt(fields[9]), RecordSamples.parse(fields[10]))
+            .withPosition(position, epochEnds)
             .withDelivery(
                 new Delivery(
                     URLDecoder.decode(fields[5], UTF_8),
                     Long.parseLong(fields[6]),
                     Long.parseLong(fields[7]),
                     Long.parseLong(fields[8]),
-                    DeliveryGap.parse(fields[11])))
-            .withSamples(Integer.parseInt(fields[9]), RecordSamples.parse(fields[10]));
+                    DeliveryGap.parse(fields[11])));
   }
 
   public OffsetAndMetadata toKafkaOffset() {
@@ -314,11 +320,13 @@ public record Checkpoint(
     Checkpoint reset =
         moveTo(newPosition, newFirstOffset, isFirstStart && offset > 0, epochEnds)
             .withGap(delivery.gap().withRange(getSettledOffset(), offset));
-    return samples.compareWith(log, index) instanceof RecordSamples.Matching(int validCount)
-        ? reset.withSamples(LogPosition.NO_EPOCH, samples.keepFirst(validCount, newPosition))
-        : reset
-            .withUnsettledRest()
-            .withSamples(LogPosition.NO_EPOCH, RecordSamples.startAt(newPosition));
+    if (samples.compareWith(log, index, epochEnds) instanceof RecordSamples.Matching(int count)) {
+      return reset.withSamples(LogPosition.NO_EPOCH, samples.keepFirst(count, newPosition));
+    }
+    int matchingCount = samples.countMatchingSamples(log, index, epochEnds);
+    return reset
+        .withUnsettledRest()
+        .withSamples(LogPosition.NO_EPOCH, samples.keepFirst(matchingCount, newPosition));
   }
 
   /**

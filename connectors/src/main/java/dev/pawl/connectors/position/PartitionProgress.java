@@ -11,6 +11,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.values.ConnectorBinding.SourceStart;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,9 +55,11 @@ public final class PartitionProgress {
   /** The positions of the unverified marks whose records compaction has removed. */
   private final Set<Long> unverifiableMarks = new HashSet<>();
 
+  private final LostMarks lostMarks;
   private final DeliveryBound deliveryBound;
   private final MarkChecksums markChecksums;
   private long latestHistoryId;
+  private long lastCheckpointOffset;
   private int leaderEpoch;
   private RecordSamples samples;
   private long unsampledCount;
@@ -82,13 +85,18 @@ public final class PartitionProgress {
    * @param writerId see {@link ChecksumIndex}. A restart keeps it, because its samples may be
    *     uncommitted
    */
-  public record Resumption(Checkpoint checkpoint, @Nullable Recount recount, long writerId) {
+  public record Resumption(
+      Checkpoint checkpoint, @Nullable Recount recount, long writerId, LostMarks lostMarks) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Returns the start of a new owner, which has loaded {@code stored} from Kafka. */
-    public static Resumption ofNewOwner(Checkpoint stored) {
-      return new Resumption(
-          stored, null, RANDOM.nextLong(RecordSamples.NO_WRITER_ID + 1, Long.MAX_VALUE));
+    /**
+     * Returns the start of a new owner, which has loaded {@code stored} from Kafka.
+     *
+     * @param resetEpoch see {@link LostMarks}
+     */
+    public static Resumption ofNewOwner(Checkpoint stored, int resetEpoch) {
+      long writerId = RANDOM.nextLong(RecordSamples.NO_WRITER_ID + 1, Long.MAX_VALUE);
+      return new Resumption(stored, null, writerId, new LostMarks(resetEpoch));
     }
   }
 
@@ -106,6 +114,8 @@ public final class PartitionProgress {
     start = resumption.checkpoint();
     recount = resumption.recount();
     writerId = resumption.writerId();
+    lostMarks = resumption.lostMarks();
+    lastCheckpointOffset = start.getOffset();
     epochEnds = new ArrayList<>(start.epochEnds());
     deliveryBound = new DeliveryBound(start);
     markChecksums = new MarkChecksums(start.topicId().hashCode());
@@ -142,6 +152,10 @@ public final class PartitionProgress {
     return markChecksums;
   }
 
+  public LostMarks getLostMarks() {
+    return lostMarks;
+  }
+
   public DeliveryBound getDeliveryBound() {
     return deliveryBound;
   }
@@ -175,9 +189,12 @@ public final class PartitionProgress {
 
   /**
    * Returns whether the record at {@code position} was in the log that had {@code laterPosition}.
+   * Compaction can remove an epoch from a log, so the samples count as proof too.
    */
   public boolean isInLogOf(long position, long laterPosition) {
     return LogPosition.isSameEpoch(position, laterPosition)
+        || (position < verifiedEnd
+            && LogPosition.getOffset(position) < LogPosition.getOffset(laterPosition))
         || log.hasEpoch(LogPosition.getEpoch(laterPosition));
   }
 
@@ -285,20 +302,45 @@ public final class PartitionProgress {
     return true;
   }
 
+  /** Returns the position of the last record that was read, or {@link LogPosition#NONE}. */
+  public long findLastSampledPosition() {
+    addSample();
+    RecordSamples.Sample last = samples.samples().getLast();
+    return last.hasChecksum() ? last.endPosition() - 1 : LogPosition.NONE;
+  }
+
+  /**
+   * Like {@link #verifyIfDue}, with the {@code checksum} of the record that a new consumer has just
+   * read at {@link #findLastSampledPosition}. That record proves all earlier ones.
+   */
+  public boolean tryVerifyByLastSample(long checksum) {
+    if (checksum != samples.samples().getLast().checksum()) {
+      return false;
+    }
+    onLogVerified();
+    mayHaveOtherLog = false;
+    if (samples.getEndOffset() < LogPosition.getOffset(getReadPosition())) {
+      rewindRead(samples.getEndPosition());
+    }
+    return true;
+  }
+
   /**
    * No sample covers the markers and aborted records after the last one, so records may be there.
    */
   private void rewindToLastSample() {
-    long readPositionBefore = getReadPosition();
-    long readOffset = LogPosition.getOffset(readPositionBefore);
+    long readOffset = LogPosition.getOffset(getReadPosition());
     long startOffset = samples.getEndOffset() < readOffset ? log.fetchStartOffset() : readOffset;
-    if (startOffset >= readOffset) {
-      return;
+    if (startOffset < readOffset) {
+      rewindRead(
+          startOffset <= samples.getEndOffset()
+              ? samples.getEndPosition()
+              : log.fetchPosition(startOffset));
     }
-    long position =
-        startOffset <= samples.getEndOffset()
-            ? samples.getEndPosition()
-            : log.fetchPosition(startOffset);
+  }
+
+  private void rewindRead(long position) {
+    long readPositionBefore = getReadPosition();
     readPosition = new ReadPosition(log, position);
     if (position < getSettledEnd() && getSettledEnd() <= readPositionBefore) {
       start = start.withDelivery(start.delivery().withSettledEnd(position));
@@ -319,11 +361,22 @@ public final class PartitionProgress {
       checkExpiredLog();
     }
     addSample();
-    if (countValidSamples(group, log, checksums, samples) < samples.samples().size()) {
+    int validCount =
+        countValidSamples(group, log, checksums, samples, epochEnds, lastCheckpointOffset);
+    if (validCount < samples.samples().size()) {
       throw new RestartRequiredException("Kafka has truncated the partition");
     }
+    onLogVerified();
+  }
+
+  private void onLogVerified() {
     if (!hasVerifiedLog) {
       verifiedEnd = Math.min(verifiedEnd, samples.getEndPosition());
+      // After a rewind, the settled end may follow markers whose offsets now have records.
+      long settledEnd = Math.max(samples.getEndPosition(), getReadPosition());
+      if (settledEnd < getSettledEnd()) {
+        start = start.withDelivery(start.delivery().withSettledEnd(settledEnd));
+      }
     }
     deliveryBound.resolveEarlierEnd(log);
     hasVerifiedLog = true;
@@ -401,7 +454,10 @@ public final class PartitionProgress {
 
   private void addIfEpochEnd(long position, long nextPosition) {
     if (!LogPosition.isSameEpoch(position, nextPosition)) {
-      epochEnds.addFirst(position);
+      // A second read meets ends that are known already.
+      epochEnds.removeIf(end -> LogPosition.isSameEpoch(end, position));
+      epochEnds.add(position);
+      epochEnds.sort(Comparator.reverseOrder());
     }
   }
 
@@ -426,12 +482,18 @@ public final class PartitionProgress {
         start.delivery().gap().withoutRange(start.getOffset(), LogPosition.getOffset(position));
     Checkpoint checkpoint =
         start
+            .withSamples(leaderEpoch, samples)
             .withPosition(position, epochEnds)
             .withGap(addOwnGap(gap))
             .withVerifiedEnd(Math.max(verifiedEnd, comparedEnd))
-            .withBound(deliveryBound.proposeBound(getReadPosition(), isClosing))
-            .withSamples(leaderEpoch, samples);
-    return recount == null ? checkpoint : recount.restrict(checkpoint);
+            .withBound(deliveryBound.proposeBound(getReadPosition(), isClosing));
+    checkpoint = recount == null ? checkpoint : recount.restrict(checkpoint);
+    lastCheckpointOffset = checkpoint.getOffset();
+    return checkpoint;
+  }
+
+  public long getLatestHistoryId() {
+    return latestHistoryId;
   }
 
   public boolean hasHistoryId() {
@@ -454,7 +516,9 @@ public final class PartitionProgress {
     long highestOffset = -1;
     long lowestOffset = Long.MAX_VALUE;
     long markEnd = 0;
-    for (MarkedMessage mark : marks.stream().flatMap(it -> it.listMessages().stream()).toList()) {
+    List<MarkedMessage> messages =
+        marks.stream().flatMap(it -> it.listMessages().stream()).toList();
+    for (MarkedMessage mark : messages) {
       long offset = LogPosition.getOffset(mark.sequence());
       highestOffset = Math.max(highestOffset, offset);
       lowestOffset = Math.min(lowestOffset, offset);
@@ -479,7 +543,10 @@ public final class PartitionProgress {
     }
     if (lostMarkEndsByRoute.getOrDefault(route, -1L) == markEnd
         || (markEnd > Math.max(getReadPosition(), log.getKnownEnd())
-            && log.hasLostInCurrentEpoch(markEnd))) {
+            && log.hasLostInCurrentEpoch(markEnd)
+            && !messages.stream()
+                .filter(mark -> mark.sequence() >= log.getKnownEnd())
+                .allMatch(lostMarks::tryAdd))) {
       lostMarkEndsByRoute.put(route, markEnd);
       throw createReusedOffsetsError(markEnd);
     }
@@ -493,7 +560,8 @@ public final class PartitionProgress {
    *
    * @param latest from {@link #createCheckpoint}
    * @param lowestMark fetches a position up to which Pawl has every record, in a new history. It is
-   *     empty if Pawl cannot say yet, and the result then keeps its history id
+   *     {@link LogPosition#NONE} if the stream has lost nothing. It is empty if Pawl cannot say
+   *     yet, and the result then keeps its history id
    * @param lossListener gets the checkpoint and the new history id before the error that names the
    *     offsets which that history may lack
    */
@@ -511,9 +579,12 @@ public final class PartitionProgress {
     OptionalLong mark =
         historyId == checkpoint.historyId() ? OptionalLong.empty() : lowestMark.get();
     if (mark.isEmpty()) {
-      return new Resumption(checkpoint, null, writerId);
+      return new Resumption(checkpoint, null, writerId, lostMarks);
     }
     long markPosition = mark.getAsLong();
+    if (markPosition == LogPosition.NONE) {
+      return new Resumption(checkpoint.withHistoryId(historyId), null, writerId, lostMarks);
+    }
     long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
     long minOffset = Math.min(Math.max(startOffset, start.firstOffset()), checkpoint.getOffset());
     // A reset raises the first offset past records that were applied.
@@ -541,7 +612,8 @@ public final class PartitionProgress {
     return new Resumption(
         rewound.withHistoryId(historyId),
         rewound.getOffset() < checkpoint.samples().getEndOffset() ? secondRead : null,
-        writerId);
+        writerId,
+        lostMarks);
   }
 
   /** Reports that Pawl may lack the offsets from {@code offset} up to {@code endOffset}. */
@@ -567,10 +639,27 @@ public final class PartitionProgress {
     if (checkpoint.getOffset() < startOffset) {
       throw createExpiryError(group, log.getPartition(), checkpoint.getOffset(), startOffset);
     }
+    RecordSamples samples = checkpoint.samples();
+    int validCount =
+        countValidSamples(
+            group, log, checksums, samples, checkpoint.epochEnds(), checkpoint.getOffset());
+    int epoch = LogPosition.getEpoch(checkpoint.position());
+    if (validCount == samples.samples().size()
+        && epoch != LogPosition.NO_EPOCH
+        && epoch <= LogPosition.getEpoch(samples.getEndPosition())
+        && LogPosition.getEpoch(log.fetchEpochEnd(epoch)) < epoch) {
+      // Compaction has emptied the epoch, so the same offset needs one that the log has.
+      long offset = Math.min(checkpoint.getOffset(), samples.getEndOffset());
+      return checkpoint.withPosition(log.fetchPosition(offset));
+    }
     long position = findSharedPosition(log, checkpoint, startOffset);
     if (position != checkpoint.position()) {
       if (log.hasLostInCurrentEpoch(checkpoint.position())) {
-        throw createReusedOffsetsError(group, log.getPartition(), checkpoint.position());
+        throw createReusedOffsetsError(
+            group,
+            log,
+            checkpoint.position(),
+            Math.min(checkpoint.getOffset(), samples.getEndOffset()));
       }
       LOG.warn(
           "Kafka has replaced {} from offset {} on; Pawl keeps the effects of the lost records",
@@ -578,34 +667,50 @@ public final class PartitionProgress {
           LogPosition.getOffset(position));
     }
     Checkpoint shared = checkpoint.withPosition(position);
-    int validCount = countValidSamples(group, log, checksums, checkpoint.samples());
-    return validCount == checkpoint.samples().samples().size()
+    return validCount == samples.samples().size()
         ? shared
         : shared.rewindToSample(validCount, startOffset, log);
   }
 
   private static int countValidSamples(
-      String group, PartitionLog log, ChecksumIndex checksums, RecordSamples samples) {
-    return switch (samples.compareWith(log, checksums)) {
+      String group,
+      PartitionLog log,
+      ChecksumIndex checksums,
+      RecordSamples samples,
+      List<Long> epochEnds,
+      long checkpointOffset) {
+    return switch (samples.compareWith(log, checksums, epochEnds)) {
       case RecordSamples.Matching(int validCount) -> validCount;
       case RecordSamples.Different() ->
-          throw createReusedOffsetsError(group, log.getPartition(), samples.getEndPosition());
+          throw createReusedOffsetsError(
+              group,
+              log,
+              samples.getEndPosition(),
+              Math.min(checkpointOffset, samples.findMatchingOffset(log, checksums, epochEnds)));
       case RecordSamples.Unverifiable(long offset) ->
           throw new PawlException(
               ErrorCode.SOURCE_MISMATCH,
               ("Kafka partition %s may have lost records without a new leader epoch: the source has"
                       + " no matching checksum of the record at offset %d, and compaction has removed"
-                      + " the later ones that it read. If Kafka was restored or has lost data, follow"
-                      + " \"Reused offsets\" in docs/kafka.md; if not, declare that by resetting that"
-                      + " partition's offset of group '%s' to its current value")
-                  .formatted(log.getPartition(), offset, group));
+                      + " the later ones that it read. If Kafka was restored or has lost data, reset"
+                      + " that partition's offset of group '%s' to %d, as \"Reused offsets\" in"
+                      + " docs/kafka.md describes; if not, declare that by resetting it to its"
+                      + " current value")
+                  .formatted(
+                      log.getPartition(),
+                      offset,
+                      group,
+                      Math.min(
+                          checkpointOffset,
+                          samples.findMatchingOffset(log, checksums, epochEnds))));
     };
   }
 
   /** Finds the latest epoch that both logs have, as a Kafka follower does before it truncates. */
   private static long findSharedPosition(
       PartitionLog log, Checkpoint checkpoint, long startOffset) {
-    List<Long> readEnds = new ArrayList<>(checkpoint.epochEnds());
+    List<Long> readEnds =
+        new ArrayList<>(Checkpoint.listEndsBefore(checkpoint.epochEnds(), checkpoint.position()));
     readEnds.addFirst(checkpoint.position());
     long upperBoundOffset = checkpoint.getOffset();
     for (long readEnd : readEnds) {
@@ -636,22 +741,25 @@ public final class PartitionProgress {
 
   /** Reports that the marks may take new records before {@code endPosition} for duplicates. */
   public PawlException createReusedOffsetsError(long endPosition) {
-    return createReusedOffsetsError(group, log.getPartition(), endPosition);
+    return createReusedOffsetsError(group, log, endPosition, lastCheckpointOffset);
   }
 
+  /** Every record before {@code safeOffset} is known to be delivered. */
   private static PawlException createReusedOffsetsError(
-      String group, TopicPartition partition, long endPosition) {
+      String group, PartitionLog log, long endPosition, long safeOffset) {
     return new PawlException(
         ErrorCode.SOURCE_MISMATCH,
         ("Kafka partition %s has lost records before offset %d without a new leader epoch, so new"
-                + " records at their offsets would be skipped; before a restart, reset that"
-                + " partition's offset of group '%s' to the first new record and remove the source %s"
-                + " with 'pawl source delete', as \"Reused offsets\" in docs/kafka.md describes")
+                + " records at their offsets would be skipped; reset that partition's offset of"
+                + " group '%s' to %d, after which the records in doubt become dead letters, or, if"
+                + " you know the first new record, to that one, and remove the source %s with 'pawl"
+                + " source delete', as \"Reused offsets\" in docs/kafka.md describes")
             .formatted(
-                partition,
+                log.getPartition(),
                 LogPosition.getOffset(endPosition),
                 group,
-                getSourceName(group, partition)));
+                safeOffset,
+                getSourceName(group, log.getPartition())));
   }
 
   /** Reports that the offsets from {@code offset} up to {@code startOffset} may be unapplied. */

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -42,6 +43,10 @@ public record RecordSamples(long writerId, List<Sample> samples) {
 
     boolean hasRecordCount() {
       return recordCount != UNKNOWN;
+    }
+
+    boolean hasChecksum() {
+      return checksum != UNKNOWN;
     }
 
     private Comparison compareChecksum(long actualChecksum, int validCount) {
@@ -115,8 +120,10 @@ public record RecordSamples(long writerId, List<Sample> samples) {
    * Compares the last record that was read, that {@code log} retains, and that its leader epochs
    * still cover. A log loses only its end, so that record proves all earlier ones, and no earlier
    * one proves it.
+   *
+   * @param epochEnds see {@link Checkpoint#epochEnds}
    */
-  Comparison compareWith(PartitionLog log, ChecksumIndex checksums) {
+  Comparison compareWith(PartitionLog log, ChecksumIndex checksums, List<Long> epochEnds) {
     int validCount = samples.size();
     for (int index = samples.size() - 1; index >= 0; index--) {
       Sample sample = samples.get(index);
@@ -127,6 +134,9 @@ public record RecordSamples(long writerId, List<Sample> samples) {
       } else if (log.fetchEpochEnd(epoch) < end) {
         if (log.hasLostInCurrentEpoch(end)) {
           return new Different();
+        } else if (sample.checksum() != UNKNOWN
+            && isEpochCompacted(sample, log, checksums, epochEnds)) {
+          return new Matching(validCount);
         }
         validCount = index;
       } else if (sample.checksum() != UNKNOWN) {
@@ -144,6 +154,47 @@ public record RecordSamples(long writerId, List<Sample> samples) {
       }
     }
     return new Matching(validCount);
+  }
+
+  /**
+   * A new replica learns leader epochs from the batches that it copies, so it lacks one that
+   * compaction has emptied. Its log is then the one that was read if the next epoch starts after
+   * {@code sample}, and the last record before that was read.
+   */
+  private boolean isEpochCompacted(
+      Sample sample, PartitionLog log, ChecksumIndex checksums, List<Long> epochEnds) {
+    long earlierEnd = log.fetchEpochEnd(LogPosition.getEpoch(sample.endPosition()));
+    if (LogPosition.getOffset(earlierEnd) < sample.getEndOffset()) {
+      return false;
+    }
+    ConsumerRecord<byte[], byte[]> last = log.fetchLastRecord(0, earlierEnd).orElse(null);
+    if (last == null) {
+      return log.fetchStartOffset() == 0;
+    }
+    long position = LogPosition.of(last);
+    // The index can also have records that a source has read after a truncation.
+    return Stream.concat(epochEnds.stream(), samples.stream().map(Sample::endPosition))
+            .anyMatch(end -> LogPosition.isSameEpoch(end, position) && end > position)
+        && compareRecord(last, log, checksums, samples.size()) instanceof Matching;
+  }
+
+  /** Returns how many of the first samples a record proves, in a log that differs from the last. */
+  int countMatchingSamples(PartitionLog log, ChecksumIndex checksums, List<Long> epochEnds) {
+    for (int count = samples.size() - 1; count > 0; count--) {
+      if (samples.get(count - 1).checksum() != UNKNOWN
+          && new RecordSamples(writerId, samples.subList(0, count))
+              .compareWith(log, checksums, epochEnds)
+              .equals(new Matching(count))) {
+        return count;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the end of those samples, or the start of {@code log} if that is higher. */
+  long findMatchingOffset(PartitionLog log, ChecksumIndex checksums, List<Long> epochEnds) {
+    int count = countMatchingSamples(log, checksums, epochEnds);
+    return Math.max(log.fetchStartOffset(), count == 0 ? 0 : samples.get(count - 1).getEndOffset());
   }
 
   /** Returns the last sample up to {@code index} whose range no source of this release has read. */

@@ -6,6 +6,7 @@ import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Shard;
 import dev.pawl.connectors.kafka.KafkaCluster;
+import dev.pawl.connectors.kafka.PartitionLog;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
@@ -20,10 +21,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +50,11 @@ public final class KafkaSink {
   private static final Duration MAX_TRANSACTION_TIME = Duration.ofMillis(200);
 
   private static final Duration TRANSACTION_POLL_TIMEOUT = Duration.ofMillis(2);
+
+  /** The longest time between two transactions, unless the brokers need a shorter one. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(10);
+
+  private static final String ID_EXPIRATION_CONFIG = "transactional.id.expiration.ms";
 
   public record Options(
       String name,
@@ -67,6 +78,7 @@ public final class KafkaSink {
   private List<Long> committedEndOffsets;
   private WrittenOutputs writtenOutputs = new WrittenOutputs();
   private Set<Integer> truncatedPartitions = Set.of();
+  private long committedAtNanos;
 
   private KafkaSink(
       Options options,
@@ -106,7 +118,7 @@ public final class KafkaSink {
       producer.initTransactions();
       new KafkaSink(
               options, new SinkRegistration(client, options), cursorTopic, outputTopic, producer)
-          .copyUntil(client, isStopping);
+          .copyUntil(client, fetchMaxIdleTime(admin), isStopping);
     } finally {
       // After a failed send, close() without a timeout blocks. The next run, or the broker's
       // transaction timeout, aborts the open transaction.
@@ -114,7 +126,27 @@ public final class KafkaSink {
     }
   }
 
-  private void copyUntil(PawlClient client, BooleanSupplier isStopping) {
+  /** Kafka forgets an idle transactional id, and a new one would fence this sink's successor. */
+  private static Duration fetchMaxIdleTime(Admin admin) {
+    try {
+      Node broker = KafkaCluster.await(admin.describeCluster().controller());
+      if (broker == null) {
+        return MAX_IDLE_TIME;
+      }
+      ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, broker.idString());
+      Config config =
+          KafkaCluster.await(admin.describeConfigs(List.of(resource)).all()).get(resource);
+      ConfigEntry entry = config == null ? null : config.get(ID_EXPIRATION_CONFIG);
+      return entry == null || entry.value() == null
+          ? MAX_IDLE_TIME
+          : Duration.ofMillis(
+              Math.min(MAX_IDLE_TIME.toMillis(), Long.parseLong(entry.value()) / 4));
+    } catch (ApiException _) {
+      return MAX_IDLE_TIME; // The sink needs no right to describe brokers.
+    }
+  }
+
+  private void copyUntil(PawlClient client, Duration maxIdleTime, BooleanSupplier isStopping) {
     LOG.info("Sink {} is writing to topic {}", options.name(), options.topic());
     while (true) {
       recoverProgress();
@@ -128,7 +160,7 @@ public final class KafkaSink {
           // The subscription is then at the later of the two cursors in each partition.
           PawlClient.await(consumer.commitAsync(committedCursor));
           committedCursor = null;
-        } else if (copyWhileVerified(consumer, isStopping)) {
+        } else if (copyWhileVerified(consumer, maxIdleTime, isStopping)) {
           if (committedCursor != null) {
             // A sink under another name, as after a change of the shards, then repeats no output.
             PawlClient.await(consumer.commitAsync(committedCursor));
@@ -200,7 +232,8 @@ public final class KafkaSink {
   }
 
   /** Returns true when the sink may stop, and false if the topic must be verified again. */
-  private boolean copyWhileVerified(OutputConsumer consumer, BooleanSupplier isStopping) {
+  private boolean copyWhileVerified(
+      OutputConsumer consumer, Duration maxIdleTime, BooleanSupplier isStopping) {
     if (committedCursor == null) {
       // If Kafka loses every later cursor, only this one shows that Pawl has released outputs.
       consumer.checkStart();
@@ -215,6 +248,9 @@ public final class KafkaSink {
       boolean isIdle = outputs.isEmpty() && writtenOutputs.isEmpty();
       if (isIdle ? !outputTopic.tryAdvanceEnds() : !tryCommit(outputs, consumer)) {
         return false;
+      } else if (PartitionLog.hasElapsed(committedAtNanos, maxIdleTime)) {
+        producer.beginTransaction();
+        commitProgress(committedCursor, committedRecords);
       }
       if (committedCursor != null && subscriptionCommit.isDone()) {
         subscriptionCommit =
@@ -263,6 +299,7 @@ public final class KafkaSink {
         cursorTopic.createRecords(
             new CursorTopic.Progress(
                 cursor, lastRecords, endOffsets, outputTopic.getKeyPartitionCount())));
+    committedAtNanos = System.nanoTime();
     committedCursor = cursor;
     committedRecords = lastRecords;
     committedEndOffsets = endOffsets;

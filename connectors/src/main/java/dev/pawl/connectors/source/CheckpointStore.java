@@ -12,6 +12,7 @@ import dev.pawl.connectors.position.Checkpoint;
 import dev.pawl.connectors.position.ChecksumIndex;
 import dev.pawl.connectors.position.ChecksumTopic;
 import dev.pawl.connectors.position.PartitionProgress;
+import dev.pawl.connectors.position.PartitionProgress.Resumption;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.time.Duration;
@@ -43,6 +44,8 @@ import org.slf4j.LoggerFactory;
  * GROUP/TOPIC/PARTITION: POSITION METADATA       the copy of a checkpoint
  * GROUP/TOPIC/start:     TOPIC_ID OFFSET...      each partition's first offset at the first start
  * GROUP/TOPIC/loss-PARTITION: OLD_ID NEW_ID      the change of history that an error has reported
+ * GROUP/TOPIC/reset-PARTITION: EPOCH             the leader epoch at an operator's last reset
+ * GROUP/TOPIC/history-ID: TEXT                   see StreamHistories
  * </pre>
  *
  * <p>The keys of {@link LegacyBindings} have the prefix {@code TOPIC_ID PARTITION GROUP} and a
@@ -55,6 +58,8 @@ final class CheckpointStore implements AutoCloseable {
   private static final String BOUND_COPY_PREFIX = "+";
 
   private static final int MAX_REPLICA_COUNT = 3;
+  private static final int COMMIT_BYTES = 256 << 10;
+  private static final int OFFSET_OVERHEAD_BYTES = 64;
   private static final int MAX_NAME_LENGTH = 200;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -102,7 +107,7 @@ final class CheckpointStore implements AutoCloseable {
   }
 
   /** What a new owner of a partition starts with. */
-  record Stored(Checkpoint checkpoint, LegacyBindings legacyBindings) {}
+  record Stored(Resumption resumption, LegacyBindings legacyBindings) {}
 
   /** Returns where to read each partition from, or fails if a record before that may be unread. */
   Map<TopicPartition, Stored> load(Collection<TopicPartition> partitions) {
@@ -113,6 +118,11 @@ final class CheckpointStore implements AutoCloseable {
     boolean hasAllCommits =
         partitions.stream().allMatch(partition -> Checkpoint.isCheckpoint(offsets.get(partition)));
     Map<String, String> copies = hasAllCommits ? copyTopic.readValues() : readCopies();
+    Map<TopicPartition, Long> startOffsets =
+        member.beginningOffsets(
+            partitions.stream()
+                .filter(partition -> !Checkpoint.isCheckpoint(offsets.get(partition)))
+                .toList());
     Map<TopicPartition, Stored> result = new HashMap<>();
     for (TopicPartition partition : partitions) {
       sentCopies.remove(partition);
@@ -120,7 +130,8 @@ final class CheckpointStore implements AutoCloseable {
       Checkpoint checkpoint =
           offset != null && Checkpoint.isCheckpoint(offset)
               ? parseCommit(partition, offset)
-              : restoreCheckpoint(partition, offset, copies);
+              : restoreCheckpoint(
+                  partition, offset, requireNonNull(startOffsets.get(partition)), copies);
       LegacyBindings legacy = findLegacyBindings(partition, copies);
       if (checkpoint.delivery().routing().isEmpty()
           && copies
@@ -128,9 +139,12 @@ final class CheckpointStore implements AutoCloseable {
               .startsWith(BOUND_COPY_PREFIX)) {
         checkpoint = checkpoint.withBound(legacy.findDeliveryBound());
       }
-      result.put(
-          partition,
-          new Stored(checkpoint.withRouting(routing).withCluster(pawlClusterId), legacy));
+      checkpoint = checkpoint.withRouting(routing).withCluster(pawlClusterId);
+      String resetEpoch = copies.get(createResetKey(partition));
+      Resumption resumption =
+          Resumption.ofNewOwner(
+              checkpoint, resetEpoch == null ? LogPosition.NO_EPOCH : Integer.parseInt(resetEpoch));
+      result.put(partition, new Stored(resumption, legacy));
     }
     return result;
   }
@@ -172,6 +186,15 @@ final class CheckpointStore implements AutoCloseable {
     KafkaCluster.await(producer.send(copyTopic.createRecord(createLossKey(partition), text)));
   }
 
+  void saveStreamHistory(long historyId, String text) {
+    KafkaCluster.await(
+        producer.send(copyTopic.createRecord(createKey("history-" + historyId), text)));
+  }
+
+  @Nullable String findStreamHistory(long historyId) {
+    return copyTopic.readValues().get(createKey("history-" + historyId));
+  }
+
   /** Returns once Kafka has the copy of {@code checkpoint}. */
   void saveCopy(TopicPartition partition, Checkpoint checkpoint) {
     sentCopies.remove(partition);
@@ -189,7 +212,28 @@ final class CheckpointStore implements AutoCloseable {
           offsets.put(partition, checkpoint.toKafkaOffset());
           sendCopy(partition, checkpoint);
         });
-    member.commitSync(offsets);
+    commitInParts(member, group, offsets);
+  }
+
+  /** Kafka writes a commit as one batch of records, which {@code message.max.bytes} limits. */
+  static void commitInParts(
+      Consumer<?, ?> member, String group, Map<TopicPartition, OffsetAndMetadata> offsets) {
+    Map<TopicPartition, OffsetAndMetadata> part = new HashMap<>();
+    int sizeBytes = 0;
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : offsets.entrySet()) {
+      if (sizeBytes >= COMMIT_BYTES) {
+        member.commitSync(part);
+        part = new HashMap<>();
+        sizeBytes = 0;
+      }
+      part.put(entry.getKey(), entry.getValue());
+      sizeBytes +=
+          OFFSET_OVERHEAD_BYTES
+              + group.length()
+              + entry.getKey().topic().length()
+              + entry.getValue().metadata().length();
+    }
+    member.commitSync(part);
   }
 
   ChecksumIndex getChecksumIndex() {
@@ -220,6 +264,7 @@ final class CheckpointStore implements AutoCloseable {
   private Checkpoint restoreCheckpoint(
       TopicPartition partition,
       @Nullable OffsetAndMetadata resetOffset,
+      long startOffset,
       Map<String, String> copies) {
     String copy = copies.get(createKey(partition.partition()));
     Checkpoint last =
@@ -228,8 +273,8 @@ final class CheckpointStore implements AutoCloseable {
             : parseCopy(copy);
     checkTopicId(last.topicId());
     PartitionLog log = new PartitionLog(kafka, partition);
-    long startOffset = log.fetchStartOffset();
     if (resetOffset != null) {
+      saveResetEpoch(log, copies);
       Checkpoint reset =
           last.resetTo(resetOffset.offset(), log, checksums, /* isFirstStart= */ copy == null);
       if (copy == null || resetOffset.offset() > Math.max(startOffset, reset.firstOffset())) {
@@ -249,6 +294,25 @@ final class CheckpointStore implements AutoCloseable {
     }
     // The marks and the starts decide what is a duplicate.
     return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()), log);
+  }
+
+  /** The next commit erases the reset, which must hold until every stream has passed its marks. */
+  private void saveResetEpoch(PartitionLog log, Map<String, String> copies) {
+    long logEnd =
+        log.tryFetchHighWatermark()
+            .orElseThrow(
+                () ->
+                    new PawlException(
+                        ErrorCode.UNAVAILABLE,
+                        "cannot read the end of Kafka partition " + log.getPartition()));
+    String key = createResetKey(log.getPartition());
+    String epoch = Integer.toString(LogPosition.getEpoch(logEnd));
+    KafkaCluster.await(producer.send(copyTopic.createRecord(key, epoch)));
+    copies.put(key, epoch);
+  }
+
+  private String createResetKey(TopicPartition partition) {
+    return createKey("reset-" + partition.partition());
   }
 
   /** Returns the latest history that was reported to follow {@code historyId}, or else that id. */

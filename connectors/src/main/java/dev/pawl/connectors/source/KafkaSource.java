@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.client.SourceGroup;
 import dev.pawl.connectors.kafka.ConnectionCounter;
 import dev.pawl.connectors.kafka.KafkaCluster;
 import dev.pawl.connectors.kafka.LogPosition;
@@ -21,6 +22,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.routing.StreamRouting;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,6 +67,10 @@ public final class KafkaSource implements ConsumerRebalanceListener {
 
   private static final Duration FINAL_COMMIT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration COMMIT_RETRY_INTERVAL = Duration.ofMillis(100);
+
+  /** After this time, a turn starts no further verification of an idle partition. */
+  private static final Duration MAX_VERIFICATION_TIME = Duration.ofMillis(50);
+
   private static final long MAX_EXCESS_BYTES = 16 << 20;
   private static final int MAX_CONCURRENT_REQUESTS = 24;
 
@@ -80,6 +86,8 @@ public final class KafkaSource implements ConsumerRebalanceListener {
   private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
   private final ConnectionCounter connections;
+  private final LogVerifier verifier;
+  private final Map<TopicPartition, Integer> uncheckedEpochs = new HashMap<>();
   private PeriodicRequest<Map<TopicPartition, ListOffsetsResultInfo>> logEnds =
       new PeriodicRequest<>(this::fetchLogEnds);
   private HistoryMonitor history;
@@ -102,6 +110,7 @@ public final class KafkaSource implements ConsumerRebalanceListener {
     this.rereadConsumer = rereadConsumer;
     this.checkpoints = checkpoints;
     connections = new ConnectionCounter(consumer.metrics());
+    verifier = new LogVerifier(kafka, buffers);
     creations = new CreationMonitor(context.client(), checkpoints, buffers);
     history = new HistoryMonitor(context.client());
   }
@@ -125,6 +134,7 @@ public final class KafkaSource implements ConsumerRebalanceListener {
               producer,
               deadLetters,
               options.router(),
+              new StreamHistories(checkpoints, client.getClusterId()),
               new Semaphore(MAX_CONCURRENT_REQUESTS),
               new HashMap<>());
       new KafkaSource(options, context, kafka, consumer, rereadConsumer, checkpoints)
@@ -141,10 +151,7 @@ public final class KafkaSource implements ConsumerRebalanceListener {
           .load(partitions)
           .forEach(
               (partition, stored) ->
-                  startPartition(
-                      partition,
-                      Resumption.ofNewOwner(stored.checkpoint()),
-                      stored.legacyBindings()));
+                  startPartition(partition, stored.resumption(), stored.legacyBindings()));
     } catch (OffsetOutOfRangeException e) {
       // pollRecords would take this for a revoked partition's error, and never start the others.
       throw new KafkaException("cannot load the offsets of " + partitions, e);
@@ -182,7 +189,7 @@ public final class KafkaSource implements ConsumerRebalanceListener {
       while (!isStopping.getAsBoolean()) {
         pollRecords();
         history.pollHistoryId().ifPresent(this::checkHistory);
-        logEnds.pollReply().ifPresent(this::checkLeaderEpochs);
+        checkLeaderEpochs();
         creations.poll();
         forEachBuffer(this::advancePartition);
         // Each partition can exceed its share by one poll.
@@ -227,12 +234,28 @@ public final class KafkaSource implements ConsumerRebalanceListener {
     return checkpoints.fetchLogEnds(Set.copyOf(buffers.keySet()));
   }
 
-  private void checkLeaderEpochs(Map<TopicPartition, ListOffsetsResultInfo> ends) {
+  /** Kafka expels a member that does not poll, so each turn checks only some partitions. */
+  private void checkLeaderEpochs() {
+    if (uncheckedEpochs.isEmpty()) {
+      logEnds
+          .pollReply()
+          .orElse(Map.of())
+          .forEach(
+              (partition, end) ->
+                  end.leaderEpoch().ifPresent(epoch -> uncheckedEpochs.put(partition, epoch)));
+    }
+    if (uncheckedEpochs.isEmpty() || verifier.hasDuePartition()) {
+      return;
+    }
+    long startNanos = System.nanoTime();
     forEachBuffer(
-        (partition, buffer) ->
-            Optional.ofNullable(ends.get(partition))
-                .flatMap(ListOffsetsResultInfo::leaderEpoch)
-                .ifPresent(buffer.getProgress()::checkLeaderEpoch));
+        (partition, buffer) -> {
+          if (!PartitionLog.hasElapsed(startNanos, MAX_VERIFICATION_TIME)) {
+            Optional.ofNullable(uncheckedEpochs.remove(partition))
+                .ifPresent(buffer.getProgress()::checkLeaderEpoch);
+          }
+        });
+    uncheckedEpochs.keySet().retainAll(buffers.keySet());
   }
 
   private void pollRecords() {
@@ -246,23 +269,27 @@ public final class KafkaSource implements ConsumerRebalanceListener {
             ConsumerRecords<byte[], byte[]> polled = consumer.poll(timeout);
             if (connections.hasNewConnection()) {
               buffers.values().forEach(buffer -> buffer.getProgress().onReconnection());
+              buffers.keySet().forEach(verifier::addDuePartition);
             }
-            forEachBuffer((partition, buffer) -> addRecords(partition, buffer, polled));
+            Set<TopicPartition> verified =
+                verifier.hasDuePartition()
+                    ? verifier.verifyDuePartitions(polled.partitions())
+                    : Set.of();
+            forEachBuffer(
+                (partition, buffer) -> {
+                  PartitionProgress progress = buffer.getProgress();
+                  if (verified.contains(partition) || progress.verifyIfDue(polled)) {
+                    consumer.seek(
+                        partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
+                  } else {
+                    buffer.addRead(progress.advance(polled));
+                  }
+                });
             return polled;
           });
     } catch (OffsetOutOfRangeException e) {
       // This includes LogTruncationException.
       e.partitions().forEach(partition -> restartPartition(partition, e.getMessage()));
-    }
-  }
-
-  private void addRecords(
-      TopicPartition partition, PartitionBuffer buffer, ConsumerRecords<byte[], byte[]> polled) {
-    PartitionProgress progress = buffer.getProgress();
-    if (progress.verifyIfDue(polled)) {
-      consumer.seek(partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
-    } else {
-      buffer.addRead(progress.advance(polled));
     }
   }
 
@@ -289,10 +316,11 @@ public final class KafkaSource implements ConsumerRebalanceListener {
     }
     checkpoints.checkTopicId();
     PartitionProgress progress = buffer.getProgress();
+    Checkpoint checkpoint = buffer.createCheckpoint(/* isClosing= */ true);
     Resumption resumption =
         progress.findResumption(
-            buffer.createCheckpoint(/* isClosing= */ true),
-            () -> fetchLowestMark(progress.getSourceName()),
+            checkpoint,
+            () -> fetchLowestMark(progress, checkpoint.historyId()),
             (latest, historyId) -> {
               // With their copies stored, one more reset accepts the loss in the other partitions
               // too.
@@ -310,14 +338,21 @@ public final class KafkaSource implements ConsumerRebalanceListener {
   }
 
   /** With any routing but a fixed stream, only the records say which streams have marks. */
-  private OptionalLong fetchLowestMark(String sourceName) {
+  private OptionalLong fetchLowestMark(PartitionProgress progress, long oldHistoryId) {
     if (!(options.router() instanceof RecordRouter.Fixed(String streamName))) {
       return OptionalLong.of(Sources.NO_SEQUENCE);
     }
     Route route = Route.parse(streamName);
     try {
       int streamId = context.client().findStream(route.tenant(), route.stream()).id();
-      return context.producer().openSource(streamId, sourceName).getMarks().stream()
+      StreamRouting routing = context.client().getStreamRouting(streamId);
+      SourceGroup open =
+          PawlClient.await(context.producer().openSourceGroup(streamId, progress.getSourceName()));
+      if (context.streamHistories().isUnchanged(oldHistoryId, open, routing)) {
+        context.streamHistories().saveHistory(progress.getLatestHistoryId(), open, routing);
+        return OptionalLong.of(LogPosition.NONE);
+      }
+      return context.producer().openSource(streamId, progress.getSourceName()).getMarks().stream()
           .mapToLong(SourceMark::sequence)
           .min();
     } catch (PawlException e) {
@@ -343,6 +378,7 @@ public final class KafkaSource implements ConsumerRebalanceListener {
     rereadConsumer.remove(partition);
     consumer.seek(partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
     buffers.put(partition, new PartitionBuffer(context, progress, legacyBindings));
+    verifier.addDuePartition(partition);
   }
 
   private void advancePartition(TopicPartition partition, PartitionBuffer buffer) {

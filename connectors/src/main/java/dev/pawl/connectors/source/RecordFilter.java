@@ -6,6 +6,7 @@ import dev.pawl.connectors.kafka.LogPosition;
 import dev.pawl.connectors.kafka.PartitionLog;
 import dev.pawl.connectors.kafka.RecordChecksums;
 import dev.pawl.connectors.kafka.Route;
+import dev.pawl.connectors.position.LostMarks;
 import dev.pawl.connectors.position.MarkChecksums;
 import dev.pawl.connectors.position.PartitionProgress;
 import dev.pawl.connectors.position.RestartRequiredException;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * One mark says nothing about another, which may be from a log that Kafka has lost. So until each
  * mark that has skipped a record is verified by its checksum, the checkpoint must stay at {@link
  * #getUnverifiedPosition}. If compaction has removed the mark's record, the records that it has
- * skipped are read again, and become dead letters.
+ * skipped are read again, and become dead letters, as do those of {@link LostMarks}.
  */
 public final class RecordFilter {
   public sealed interface Decision {}
@@ -133,10 +134,15 @@ public final class RecordFilter {
   private Decision decideDuplicate(PendingRecord pending, List<MarkedMessage> coveringMarks) {
     for (MarkedMessage mark : coveringMarks) {
       long markPosition = mark.sequence();
-      if (!progress.isCoveredByMark(pending.position, markPosition)) {
+      if (pending.position != markPosition
+          && !progress.isCoveredByMark(pending.position, markPosition)) {
         return rejectAfterTruncation(markPosition);
       } else if (pending.position < progress.getVerifiedEnd()) {
         continue;
+      } else if (progress.getLostMarks().contains(mark)) {
+        return new Reject(
+            "OUTCOME_UNKNOWN: Kafka has reused offsets up to %d, and Pawl has applied this record only if it is from before that loss"
+                .formatted(LogPosition.getOffset(markPosition)));
       } else if (pending.position < markPosition && progress.isUnverifiableMark(markPosition)) {
         return new Reject(
             "OUTCOME_UNKNOWN: Pawl has applied this record unless Kafka has reused its offset, and compaction has removed the record at offset %d, which would show that"
@@ -168,13 +174,27 @@ public final class RecordFilter {
       verifyMark(mark, () -> log.fetchChecksum(mark.sequence()));
     }
     if (!passed.isEmpty()) {
+      if (passed.keySet().stream().anyMatch(progress.getLostMarks()::contains)) {
+        verifyLaterMarks(position);
+      }
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
-          "compaction has removed the record of a mark, so the records from offset %d on are read again"
+          "Kafka no longer has the record of a mark, so the records from offset %d on are read again"
               .formatted(LogPosition.getOffset(getUnverifiedPosition())));
     }
     if (position > highestMarkPosition) {
       highestMarkPosition = Sources.NO_SEQUENCE;
+    }
+  }
+
+  /** After a loss, each of these would otherwise cause a second read of its own. */
+  private void verifyLaterMarks(long position) {
+    var later = firstSkippedByMark.tailMap(new MarkedMessage(position, Integer.MIN_VALUE));
+    PartitionLog log = progress.getLog();
+    for (MarkedMessage mark : List.copyOf(later.keySet())) {
+      if (log.hasPosition(mark.sequence() + 1)) {
+        verifyMark(mark, () -> log.fetchChecksum(mark.sequence()));
+      }
     }
   }
 
@@ -186,7 +206,10 @@ public final class RecordFilter {
         progress.addUnverifiableMark(mark.sequence());
         return;
       } else if (checksums.toMarkChecksum(actual.getAsLong()) != mark.checksum()) {
-        throw progress.createReusedOffsetsError(mark.sequence() + 1);
+        if (!progress.getLostMarks().tryAdd(mark)) {
+          throw progress.createReusedOffsetsError(mark.sequence() + 1);
+        }
+        return;
       }
     }
     firstSkippedByMark.remove(mark);

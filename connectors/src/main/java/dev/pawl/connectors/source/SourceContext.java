@@ -18,5 +18,6 @@ record SourceContext(
     Producer producer,
     DeadLetterWriter deadLetters,
     RecordRouter router,
+    StreamHistories streamHistories,
     Semaphore requestPermits,
     Map<Route, RouteTarget> targetsByRoute) {}

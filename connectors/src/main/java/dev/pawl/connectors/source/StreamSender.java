@@ -273,7 +273,12 @@ final class StreamSender {
   private State checkMarks(Opening opening) {
     OpenedSource opened = PawlClient.await(opening.source());
     NamedSource source = opened.source();
-    progress.checkMarks(route, source.getMarks(), opener.computeHistoryId(opened));
+    source.disableGapRecords();
+    long historyId = opener.computeHistoryId(opened);
+    progress.checkMarks(route, source.getMarks(), historyId);
+    if (context.router() instanceof RecordRouter.Fixed) {
+      context.streamHistories().saveHistory(historyId, opened.group(), source.getRouting());
+    }
     RouteTarget target = opening.target();
     SourceStart stored = findOwnStart(target);
     if (stored != null) {

@@ -43,7 +43,7 @@ class SourceOpenerTest {
       client.call(Routing.CATALOG_GROUP, new AddPartitions(4)).join();
       int removedId = createNarrowStream(client, "restored");
       SourceContext context =
-          new SourceContext(client, producer, null, null, new Semaphore(1), new HashMap<>());
+          new SourceContext(client, producer, null, null, null, new Semaphore(1), new HashMap<>());
       SourceOpener restoredOpener = new SourceOpener(context, "restored");
       SourceOpener originalOpener = new SourceOpener(context, "original");
       assertThat(fetchHistoryId(restoredOpener, removedId)).isZero();

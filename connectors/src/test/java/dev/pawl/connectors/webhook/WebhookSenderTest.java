@@ -1,8 +1,5 @@
 package dev.pawl.connectors.webhook;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -16,9 +13,12 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The stub resolver maps every host to the receiver that the test has started. */
 @Timeout(120)
@@ -112,7 +112,8 @@ class WebhookSenderTest {
 
   @ParameterizedTest
   @CsvSource({"1,100000", "100,1"})
-  void statusStandsIfTheHeadersExceedTheLimits(int headerCount, int valueLength) throws IOException {
+  void statusStandsIfTheHeadersExceedTheLimits(int headerCount, int valueLength)
+      throws IOException {
     IntFunction<TestReceiver.Handler> createHandler =
         status ->
             request -> {

@@ -1,8 +1,8 @@
 package dev.pawl.engine.backup;
 
-import dev.pawl.engine.intake.SourceFloors;
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
+import dev.pawl.engine.intake.SourceFloors;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
@@ -282,7 +282,8 @@ final class RestoreRequests {
   private void appendMark(ActiveStream stream, SavedMark item) {
     for (SequenceGap gap : item.gaps()) {
       log.appendMark(stream, item.sourceId(), gap.previousSequence(), 0);
-      new SourceFloors(state, log, directory).appendGap(stream, item.sourceId(), gap.nextSequence());
+      new SourceFloors(state, log, directory)
+          .appendGap(stream, item.sourceId(), gap.nextSequence());
     }
     log.appendMark(stream, item.sourceId(), item.sequence(), item.checksum());
     if (item.isFilter()) {

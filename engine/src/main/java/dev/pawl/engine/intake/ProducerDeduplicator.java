@@ -162,7 +162,9 @@ final class ProducerDeduplicator implements Deduplicator {
     if (message.getSequence() == lastSequence && message.getChecksum() != marks.getChecksum(mark)) {
       return MISMATCH;
     }
-    return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence || followsAny
+    return message.getSequence() <= lastSequence
+            || message.getPreviousSequence() == lastSequence
+            || followsAny
         ? null
         : OUT_OF_ORDER;
   }

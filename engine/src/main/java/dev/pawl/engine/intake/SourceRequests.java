@@ -107,7 +107,7 @@ final class SourceRequests {
             ownFilters,
             state.getSourceGaps().listGaps(stream.id(), request.sourceId()),
             directory.getDefinitions().isEnabled(ClusterFeature.SEQUENCE_EPOCHS),
- floors.getFloor(stream.id(), request.sourceId(), ownFilters)));
+            floors.getFloor(stream.id(), request.sourceId(), ownFilters)));
   }
 
   private boolean canReach(Principal principal, StreamState stream) {
@@ -158,8 +158,12 @@ final class SourceRequests {
     }
     call.replyAfterConfirmation(
         new OpenedMarks(
-            opened, highestEpoch, getHistoryEpoch(), definitions.getFinishedStreamId(),
- definitions.isEnabled(ClusterFeature.SOURCE_FENCES), getOverrideEpoch()));
+            opened,
+            highestEpoch,
+            getHistoryEpoch(),
+            definitions.getFinishedStreamId(),
+            definitions.isEnabled(ClusterFeature.SOURCE_FENCES),
+            getOverrideEpoch()));
   }
 
   void reportHistoryEpoch(Call call) {

@@ -1,12 +1,12 @@
 package dev.pawl.client.internal.producer;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.internal.message.SendListener;
 import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.protocol.Failure;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Callbacks that are collected under the producer's lock, and run outside it. */

@@ -1,12 +1,12 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.client.internal.message.OutgoingMessage;
 import dev.pawl.client.internal.message.SendListener;
 import dev.pawl.client.internal.message.SendOutcome;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.routing.StreamRouting;
+import dev.pawl.protocol.values.ClusterFeature;
 
 /** Numbers the messages of an {@code EphemeralSource}. */
 public final class EphemeralSourceState extends StreamSource {

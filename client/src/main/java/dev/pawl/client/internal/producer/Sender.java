@@ -1,7 +1,5 @@
 package dev.pawl.client.internal.producer;
 
-import dev.pawl.protocol.values.ClusterFeature;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pawl.client.internal.message.OutgoingMessage;
@@ -17,6 +15,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.routing.StreamRouting;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
