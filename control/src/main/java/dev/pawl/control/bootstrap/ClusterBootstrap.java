@@ -1,5 +1,6 @@
 package dev.pawl.control.bootstrap;
 
+import java.util.function.Supplier;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.node.CatalogCopy;
@@ -65,6 +66,7 @@ public final class ClusterBootstrap {
   private final PeerMessenger peers;
   private final Timers timers;
   private final RandomGenerator random;
+  private final Supplier<List<Integer>> membershipAwaitedIds;
   private @Nullable PendingInit pendingInit;
 
   /** The nodes that invitations have listed since the catalog last had a leader. */
@@ -73,6 +75,7 @@ public final class ClusterBootstrap {
   /** Whether an invitation has listed other nodes than this node knew. */
   private boolean isIntroductionDue;
 
+  /** {@code membershipAwaitedIds} lists the nodes that must confirm the catalog's membership. */
   public ClusterBootstrap(
       int nodeId,
       IdentityStore identities,
@@ -80,7 +83,9 @@ public final class ClusterBootstrap {
       ReplicaHost host,
       PeerMessenger peers,
       Timers timers,
-      RandomGenerator random) {
+      RandomGenerator random,
+      Supplier<List<Integer>> membershipAwaitedIds) {
+    this.membershipAwaitedIds = membershipAwaitedIds;
     this.nodeId = nodeId;
     this.identities = identities;
     this.catalogCopy = catalogCopy;
@@ -319,6 +324,8 @@ public final class ClusterBootstrap {
     if (status.leaderId() == Replica.NO_NODE && voterIds.contains(nodeId)) {
       invitedIds.addAll(voterIds);
     }
+    // A node that has missed the cluster's move answers nothing until it learns its address.
+    invitedIds.addAll(membershipAwaitedIds.get());
     invitedIds.forEach(this::invite);
   }
 

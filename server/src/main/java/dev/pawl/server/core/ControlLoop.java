@@ -171,11 +171,19 @@ final class ControlLoop implements NodeLoop {
             peers,
             timers);
     fetcher = new CatalogFetcher(self.id(), identities, catalogCopy, peers, timers);
-    clusterBootstrap =
-        new ClusterBootstrap(self.id(), identities, catalogCopy, host, peers, timers, random);
     fence = new EpochFence(catalogCopy);
     membershipCheck =
         new MembershipCheck(self, identities, catalogCopy, fence, host, peers, resources.storage());
+    clusterBootstrap =
+        new ClusterBootstrap(
+            self.id(),
+            identities,
+            catalogCopy,
+            host,
+            peers,
+            timers,
+            random,
+            membershipCheck::getAwaitedNodeIds);
     diskRollbackDetector =
         new DiskRollbackDetector(
             self.id(),

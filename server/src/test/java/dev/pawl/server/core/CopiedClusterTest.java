@@ -1,5 +1,7 @@
 package dev.pawl.server.core;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +95,22 @@ class CopiedClusterTest {
     memberIds.forEach(nodeId -> startAtNewAddress(cluster, nodeId));
 
     memberIds.forEach(nodeId -> proposeAddress(cluster, nodeId, memberIds));
+
+    assertHealthyAtNewAddresses(cluster, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void nodeThatStartsAfterTheProposalsJoinsTheMovedCluster(int lateId) {
+    TestCluster cluster = TestCluster.createHealthy(4, PARTITION_COUNT);
+    List<Integer> memberIds = List.of(1, 2, 3, 4);
+    List<Integer> earlyIds = memberIds.stream().filter(nodeId -> nodeId != lateId).toList();
+    cluster.events.runFor(3_000);
+    memberIds.forEach(cluster::kill);
+    earlyIds.forEach(nodeId -> startAtNewAddress(cluster, nodeId));
+    memberIds.forEach(nodeId -> proposeAddress(cluster, nodeId, earlyIds));
+
+    startAtNewAddress(cluster, lateId);
 
     assertHealthyAtNewAddresses(cluster, 4);
   }
