@@ -58,9 +58,19 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
   record CreateTenant(String tenant) implements CatalogRequest<Tenant> {}
 
-  /** Removes a tenant with its streams, instances, outputs and tokens. */
+  /**
+   * Removes a tenant with its streams, instances, outputs and tokens.
+   *
+   * @param checksUnread whether to fail with {@link ErrorCode#CONFIRMATION_REQUIRED} while it has
+   *     uncommitted outputs, dead letters or undelivered forwarded messages
+   */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
-  record RemoveTenant(String tenant) implements CatalogRequest<Done>, TenantChange {}
+  record RemoveTenant(String tenant, boolean checksUnread)
+      implements CatalogRequest<Done>, TenantChange {
+    public RemoveTenant(String tenant) {
+      this(tenant, false);
+    }
+  }
 
   /** Releases the tenant's streams that are {@linkplain StreamDefinition held after a loss}. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
@@ -344,13 +354,18 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * Removes a stream with its modules, instances, outputs and sources.
    *
    * @param checksForwarded whether to fail with {@link ErrorCode#CONFIRMATION_REQUIRED} while
-   *     messages that it has forwarded to other streams are not delivered
+   *     messages between it and other streams are not delivered
+   * @param checksUnread likewise, while it has uncommitted outputs or dead letters
    */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record RemoveStream(String tenant, String stream, boolean checksForwarded)
+  record RemoveStream(String tenant, String stream, boolean checksForwarded, boolean checksUnread)
       implements CatalogRequest<Done>, StreamChange {
     public RemoveStream(String tenant, String stream) {
       this(tenant, stream, false);
+    }
+
+    public RemoveStream(String tenant, String stream, boolean checksForwarded) {
+      this(tenant, stream, checksForwarded, false);
     }
   }
 
@@ -374,10 +389,15 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * @param streamId a stream, or {@link PartitionRequest#ALL_STREAMS}
    * @param replacesDefault also deletes the {@code default} subscription of every stream in scope,
    *     and for all streams, gives none to later streams while this subscription exists
+   * @param checksUnread as in {@link DeleteSubscription}, for the replaced subscriptions
    */
   @Operation(roles = READ, effect = CHANGE)
-  record CreateSubscription(int streamId, String name, boolean replacesDefault)
-      implements CatalogRequest<Subscription> {}
+  record CreateSubscription(int streamId, String name, boolean replacesDefault, boolean checksUnread)
+      implements CatalogRequest<Subscription> {
+    public CreateSubscription(int streamId, String name, boolean replacesDefault) {
+      this(streamId, name, replacesDefault, false);
+    }
+  }
 
   /**
    * Deletes the subscription that had this name when the change began.

@@ -956,19 +956,37 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * Finds what a removal would discard, for the catalog's leader.
    *
    * @param streamId a stream, or {@link #ALL_STREAMS}
-   * @param subscriptionId a subscription of that scope, or {@link #UNCHECKED}
+   * @param subscriptionId a subscription of that scope, or {@link #UNCHECKED} for any
+   * @param tenantId limits the scope to one tenant, unless it is {@link Principal#ALL_TENANTS}
+   * @param selectsDefault selects each stream's {@code default} instead of {@code subscriptionId}
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
-  record FindUndelivered(int streamId, int subscriptionId)
-      implements PartitionRequest<Undelivered> {}
+  record FindUndelivered(int streamId, int subscriptionId, int tenantId, boolean selectsDefault)
+      implements PartitionRequest<Undelivered> {
+    public FindUndelivered(int streamId, int subscriptionId) {
+      this(streamId, subscriptionId, Principal.ALL_TENANTS, false);
+    }
+  }
 
   /**
    * What one partition has yet to deliver.
    *
    * @param unreadStreamIds the streams with outputs that the subscription has not committed
-   * @param forwardedCount the messages that the stream has forwarded to other streams
+   * @param forwardedCount the messages between a stream in scope and another stream
+   * @param passedOutputs for some of {@code unreadStreamIds}
    */
-  record Undelivered(List<Integer> unreadStreamIds, long forwardedCount) {}
+  record Undelivered(
+      List<Integer> unreadStreamIds,
+      long forwardedCount,
+      long deadLetterCount,
+      List<PassedOutputs> passedOutputs) {
+    public Undelivered(List<Integer> unreadStreamIds, long forwardedCount) {
+      this(unreadStreamIds, forwardedCount, 0, List.of());
+    }
+  }
+
+  /** The subscriptions that have committed an output of a stream that the selected one has not. */
+  record PassedOutputs(int streamId, List<Integer> subscriptionIds) {}
 
   /** Declares that a subscription has processed all outputs up to {@code cursor}. */
   @Operation(roles = CONSUME, effect = IDEMPOTENT)

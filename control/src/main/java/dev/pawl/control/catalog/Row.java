@@ -323,6 +323,7 @@ public sealed interface Row
    * @param forgottenVersion the newest change whose row was deleted, as of {@code version}
    * @param versionedModuleId the module to which the change added a version, 0 for none, or null if
    *     a release that does not record it wrote the row
+   * @param erasableTenantId the tenant whose data the result quotes, 0 for none, or null if unknown
    */
   record ChangeRow(
       long version,
@@ -331,9 +332,21 @@ public sealed interface Row
       @Nullable Failure failure,
       long awaitedVersion,
       long forgottenVersion,
-      @Nullable Integer versionedModuleId)
+      @Nullable Integer versionedModuleId,
+      @Nullable Integer erasableTenantId)
       implements Row {
     private static final int OVERHEAD_BYTES = 256;
+
+    public ChangeRow(
+        long version,
+        long nonce,
+        byte[] reply,
+        @Nullable Failure failure,
+        long awaitedVersion,
+        long forgottenVersion,
+        @Nullable Integer versionedModuleId) {
+      this(version, nonce, reply, failure, awaitedVersion, forgottenVersion, versionedModuleId, null);
+    }
 
     /** Estimates the memory that the row takes in a catalog. */
     public int getSizeBytes() {

@@ -334,7 +334,7 @@ public final class CatalogService {
     return switch (request) {
       case BeginCatalogChange begin -> issueChangeId(transaction.getCatalog(), principal, begin);
       case CreateTenant(String tenant) -> tenants.createTenant(tenant);
-      case RemoveTenant(String tenant) -> tenants.removeTenant(tenant);
+      case RemoveTenant(String tenant, _) -> tenants.removeTenant(tenant);
       case AcceptLoss(String tenant) -> tenants.acceptLoss(tenant);
       case ListTenants _ -> tenants.listTenants();
       case ListTenantPartitions(String tenant) -> tenants.listPartitions(tenant);
@@ -352,10 +352,10 @@ public final class CatalogService {
       case PromoteRollout promote -> modules.promoteRollout(promote);
       case AbortRollout abort -> modules.abortRollout(abort, null, clock.getEpochMillis());
       case RemoveModule remove -> modules.removeModule(remove);
-      case RemoveStream(String tenant, String stream, _) -> modules.removeStream(tenant, stream);
+      case RemoveStream(String tenant, String stream, _, _) -> modules.removeStream(tenant, stream);
       case DescribeStream(String tenant, String stream) -> modules.describeStream(tenant, stream);
       case ListStreams list -> modules.listStreams(list.tenant());
-      case CreateSubscription(int streamId, String name, boolean replacesDefault) ->
+      case CreateSubscription(int streamId, String name, boolean replacesDefault, _) ->
           new SubscriptionCommands(transaction, principal, streamId).create(name, replacesDefault);
       case DeleteSubscription(int streamId, String name, _) ->
           new SubscriptionCommands(transaction, principal, streamId).delete(name);
