@@ -9,11 +9,14 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.values.ChangeId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attempts of a change to a partition that arrive twice, late, or at another leader. */
 class RepeatedChangeTest {
@@ -36,6 +39,31 @@ class RepeatedChangeTest {
 
     assertThat(attempt(request)).isNull();
     assertThat(fixture.getState("k")).isEqualTo("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredIdempotencyKeyStartsANewChange(boolean isFlushed) {
+    var claim = new ClaimIdempotencyKey(1, Sources.getEphemeralId("nightly"), changeId.nonce());
+    fixture.send(1, "k", "append a");
+    assertThat(fixture.call(claim).isRepeat()).isFalse();
+    assertThat(attempt(RESET)).isNull();
+    fixture.send(1, "k", "append b");
+    fixture.advanceMillis(Sources.MARK_RETENTION_MILLIS + 60_000);
+
+    assertThat(fixture.call(claim).isRepeat()).isFalse();
+    if (isFlushed) {
+      fixture.flush();
+    }
+    fixture.restart();
+    assertThat(attempt(RESET)).isNull();
+    assertThat(fixture.getState("k")).isEmpty();
+
+    fixture.rewindSource(Sources.NO_SEQUENCE);
+    fixture.send(1, "k", "append c");
+    assertThat(fixture.call(claim).isRepeat()).isTrue();
+    assertThat(attempt(RESET)).isNull();
+    assertThat(fixture.getState("k")).isEqualTo("c");
   }
 
   @Test

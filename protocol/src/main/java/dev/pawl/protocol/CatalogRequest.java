@@ -392,7 +392,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * @param checksUnread as in {@link DeleteSubscription}, for the replaced subscriptions
    */
   @Operation(roles = READ, effect = CHANGE)
-  record CreateSubscription(int streamId, String name, boolean replacesDefault, boolean checksUnread)
+  record CreateSubscription(
+      int streamId, String name, boolean replacesDefault, boolean checksUnread)
       implements CatalogRequest<Subscription> {
     public CreateSubscription(int streamId, String name, boolean replacesDefault) {
       this(streamId, name, replacesDefault, false);

@@ -1,6 +1,5 @@
 package dev.pawl.control.bootstrap;
 
-import java.util.function.Supplier;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.node.CatalogCopy;
@@ -36,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

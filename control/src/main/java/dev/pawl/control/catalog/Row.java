@@ -345,7 +345,15 @@ public sealed interface Row
         long awaitedVersion,
         long forgottenVersion,
         @Nullable Integer versionedModuleId) {
-      this(version, nonce, reply, failure, awaitedVersion, forgottenVersion, versionedModuleId, null);
+      this(
+          version,
+          nonce,
+          reply,
+          failure,
+          awaitedVersion,
+          forgottenVersion,
+          versionedModuleId,
+          null);
     }
 
     /** Estimates the memory that the row takes in a catalog. */

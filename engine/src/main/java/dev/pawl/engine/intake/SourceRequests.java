@@ -267,6 +267,12 @@ final class SourceRequests {
       throw new PawlException(
           ErrorCode.SOURCE_MISMATCH, "the idempotency key was used for another batch");
     }
+    if (mark == ProducerSequences.NO_SLOT
+        && directory.getDefinitions().isEnabled(ClusterFeature.RELEASED_NONCES)) {
+      // A change's digest is its nonce, whose result may outlast the key's earlier claim.
+      log.append(
+          RecordType.RELEASE_NONCE, stream.tenant().getId(), stream.id(), request.digest(), 0);
+    }
     // Logged even if it repeats a claim, so that the commit confirms this leader.
     log.append(
         RecordType.CLAIM_IDEMPOTENCY_KEY,

@@ -131,7 +131,13 @@ public enum ClusterFeature {
   REBUILT_DEAD_LETTERS(6),
 
   /** An entry records the hold of timers during which its callbacks ran. */
-  RECORDED_HOLDS(6);
+  RECORDED_HOLDS(6),
+
+  /** A new claim of an idempotency key releases the result of that key's earlier use. */
+  RELEASED_NONCES(6),
+
+  /** The catalog's result of a change names the tenant whose data it quotes. */
+  ERASABLE_RESULTS(6);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

@@ -1,7 +1,5 @@
 package dev.pawl.server.core;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +19,8 @@ import dev.pawl.protocol.Routing;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that start at other addresses than their disks have for them. */
 class CopiedClusterTest {
