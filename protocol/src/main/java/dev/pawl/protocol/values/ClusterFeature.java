@@ -115,6 +115,9 @@ public enum ClusterFeature {
   /** The catalog has the time of the last backup. */
   BACKUP_AGE(5),
 
+  /** Module versions may have the execution level of this name. */
+  FOURTH_SCRIPT_ENGINE(6),
+
   /** An ephemeral source outlasts an unknown outcome, and a source group has gaps. */
   SOURCE_FENCES(6),
 
