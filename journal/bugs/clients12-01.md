@@ -5,4 +5,4 @@
 - **Cause:** Only rows with a key field were checked.
 - **Fix:** `pawl send` and the HTTP API refuse it. Reads, imports and the other senders still take an empty key, which instances may have.
 - **Cost:** A program that sends one gets an error.
-- **Test:** `JsonRowReaderTest`.
+- **Test:** `JsonRowReaderTest`. `InputOptionsTest` had an empty key among its accepted envelopes, against the manual.

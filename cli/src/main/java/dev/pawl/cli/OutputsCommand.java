@@ -86,6 +86,9 @@ final class OutputsCommand extends OutputScopeCommand {
   @Override
   public void run(PawlClient client, Printer printer) throws IOException {
     requireSafeDestination();
+    if (subscription != null && getOut() instanceof StandardStream out) {
+      out.finishLastLine();
+    }
     Shard selectedShard = Shard.parse(shard);
     int streamId = findStreamId(client);
     if (subscription != null) {

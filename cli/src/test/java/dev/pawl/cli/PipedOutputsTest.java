@@ -27,6 +27,24 @@ class PipedOutputsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void outputThatIsAppendedAfterATornLineStartsItsOwn() throws IOException, InterruptedException {
+    sendPayloads("truck", "a");
+    Path file = writeFile("outputs.jsonl", "{\"id\":");
+
+    for (int run = 0; run < 2; run++) {
+      Process process =
+          createOutputsCommand("--json")
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile()))
+              .start();
+      assertThat(process.waitFor()).isZero();
+    }
+
+    List<String> lines = Files.readAllLines(file);
+    assertThat(lines).hasSize(2).startsWith("{\"id\":");
+    assertThat(lines.getLast()).startsWith("{").contains("truck");
+  }
+
+  @Test
   void blankCommandCommitsNothing() throws IOException {
     sendPayloads("truck", "a");
 

@@ -45,11 +45,29 @@ public final class CsvRowReader implements RowReader {
     records = new CsvRecords(input, delimiter, options, false);
     if (header != null) {
       CsvRecord record = requireNonNull(records.readRecord());
+      CsvRecord widestTitle = null;
       for (; record.getStartingLineNumber() < header.lineNumber(); titleCount++) {
         lastTitle = record;
+        if (widestTitle == null || countValues(record) > countValues(widestTitle)) {
+          widestTitle = record;
+        }
         record = requireNonNull(records.readRecord());
       }
+      if (widestTitle != null && options.headerLine() == null) {
+        requireNoRow(widestTitle, record);
+      }
       readHeader(record);
+    }
+  }
+
+  /** Sorting a file moves its header below some rows, which must not pass as titles. */
+  private void requireNoRow(CsvRecord title, CsvRecord header) {
+    if (countValues(title) >= Math.max(2, countValues(header))) {
+      builder.startRow(title.getStartingLineNumber());
+      throw builder.createError(
+          "this line is above the header, but has a value for each column; move the header to the"
+              + " top, or pass --header-line %d to omit the lines above it"
+                  .formatted(header.getStartingLineNumber()));
     }
   }
 

@@ -6,6 +6,7 @@ import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -34,6 +35,18 @@ public final class StandardStream extends PrintWriter {
     return Files.isRegularFile(path)
         || (Files.exists(path)
             && ((int) Files.getAttribute(path, "unix:mode") & S_IFMT) == S_IFCHR);
+  }
+
+  /** Ends the last line of a regular file, which an interrupted writer may have left unfinished. */
+  public void finishLastLine() throws IOException {
+    if (Files.isRegularFile(path) && Files.isReadable(path) && Files.size(path) > 0) {
+      try (InputStream content = Files.newInputStream(path)) {
+        content.skipNBytes(Files.size(path) - 1);
+        if (content.read() != '\n') {
+          println();
+        }
+      }
+    }
   }
 
   /** Makes what was flushed durable, if this is a regular file. */

@@ -38,11 +38,11 @@ class InputOptionsTest {
         \uFEFF{"key": "a", "payload": "é😀"}\r
         \r
         {"payload": {"n": [1e5, -0.0, 0.10, null, "😀"]}, "key": 7}\r
-        {"key": "", "payload_base64": "aGk="}\
+        {"key": "b", "payload_base64": "aGk="}\
         """;
 
     assertThat(readAll(input))
-        .containsExactly("1 a é😀", "3 7 {\"n\":[1e5,-0.0,0.10,null,\"😀\"]}", "4  hi");
+        .containsExactly("1 a é😀", "3 7 {\"n\":[1e5,-0.0,0.10,null,\"😀\"]}", "4 b hi");
   }
 
   @Test
@@ -171,6 +171,15 @@ class InputOptionsTest {
   void refusesAnAmbiguousTable(String lines, String cause) {
     assertThatThrownBy(() -> readAll(lines.replace('~', '\n'), "--key", "k"))
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesACompleteRowAboveTheHeaderUnlessItsLineIsGiven() throws IOException {
+    String sorted = "Export\nbus-1,40\nid,speed\nvan-1,41\n";
+
+    assertThatThrownBy(() -> readAll(sorted, "--key-field", "id"))
+        .hasMessageContainingAll("line 2", "--header-line 3");
+    assertThat(readAll(sorted, "--key-field", "id", "--header-line", "3")).hasSize(1);
   }
 
   @ParameterizedTest
