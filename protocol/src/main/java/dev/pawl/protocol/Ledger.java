@@ -37,6 +37,11 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
           partitioner.computeSecondKeyHash(streamId, key, 0, key.length));
     }
 
+    /** Returns the {@link Entry#getKey} of the key's erasure. */
+    public String getEntryKey() {
+      return "ledger/erased/" + firstHash + "/" + secondHash;
+    }
+
     /** Returns the form that the audit log shows. */
     public String formatHex() {
       return "%016x%016x".formatted(firstHash, secondHash);
@@ -78,7 +83,7 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
 
     @Override
     public String getKey() {
-      return "ledger/erased/" + digest.firstHash() + "/" + digest.secondHash();
+      return digest.getEntryKey();
     }
   }
 
