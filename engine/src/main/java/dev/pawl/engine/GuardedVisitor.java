@@ -29,6 +29,16 @@ final class GuardedVisitor implements GroupLog.HistoryVisitor {
   }
 
   @Override
+  public long getProposalMillis(LogEntry entry) {
+    return visitor.getProposalMillis(entry);
+  }
+
+  @Override
+  public void onHistoryEnd(long startMillis) {
+    visitor.onHistoryEnd(startMillis);
+  }
+
+  @Override
   public void onDamage(String description) {
     visitor.onDamage(description);
   }

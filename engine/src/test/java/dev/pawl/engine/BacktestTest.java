@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BacktestCounts;
 import dev.pawl.protocol.PartitionRequest.BacktestFinding;
@@ -17,7 +18,9 @@ import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.NewTrap;
 import dev.pawl.protocol.PartitionRequest.OutputDifference;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.SkippedInstance;
 import dev.pawl.protocol.Rollout;
@@ -331,6 +334,65 @@ class BacktestTest {
     assertThat(backtest.counts)
         .extracting(BacktestCounts::instanceCount, BacktestCounts::skippedInstanceCount)
         .containsExactly(1L, 3L);
+  }
+
+  @Test
+  void refusesATimeBeforeARestore() {
+    fixture.advanceMillis(5_000);
+    fixture.changeCatalog(catalog -> catalog.finishRestore(1, fixture.epochMillis));
+    fixture.advanceMillis(1_000);
+
+    assertThatThrownBy(() -> runBacktest("log")).hasMessageContaining("restored from a backup");
+    assertThatThrownBy(
+            () ->
+                fixture.call(new RebuildInstances(1, "m", null, true).withSinceMillis(sinceMillis)))
+        .hasMessageContaining("restored from a backup");
+    markStartTime();
+    fixture.send(1, "k", "append a");
+    assertThat(runBacktest("log").counts.inputCount()).isOne();
+  }
+
+  /** A reset continues the version numbers, and a deploy after a removal starts them again. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesATimeAtWhichTheModuleHadAnotherId(int firstNumber) {
+    fixture.send(1, "k", "emit alert");
+    fixture.advanceMillis(10);
+    deployWithNewId("m", ModuleFixture.MODULE_ID + 1, firstNumber);
+    fixture.send(1, "k", "emit alert");
+
+    assertThatThrownBy(() -> runBacktest("log")).hasMessageContaining("an earlier module");
+    assertThatThrownBy(() -> fixture.call(new ReplayInstance(1, "m", "", 1, true, 1)))
+        .hasMessageContaining("reset of its states");
+    markStartTime();
+    fixture.send(1, "k", "append a");
+    assertThat(runBacktest("log").counts.inputCount()).isOne();
+  }
+
+  @Test
+  void takesATimeBeforeANewModuleWhoseSiblingWasRemoved() {
+    fixture.changeCatalog(catalog -> catalog.removeModules(1));
+    deployWithNewId("sibling", ModuleFixture.MODULE_ID + 1, 1);
+    fixture.send(1, "k", "append a");
+    fixture.advanceMillis(10);
+    ModuleDefinition added = deployWithNewId("m", ModuleFixture.MODULE_ID + 2, 1);
+    fixture.send(1, "k", "append b");
+    fixture.send(1, "k", "append c");
+    fixture.changeCatalog(
+        catalog -> {
+          catalog.removeModules(1);
+          catalog.setModule(1, added);
+        });
+
+    assertThat(runBacktest("log").counts.inputCount()).isEqualTo(2);
+  }
+
+  private ModuleDefinition deployWithNewId(String name, int moduleId, int firstNumber) {
+    var version =
+        new ModuleDefinition.Version(firstNumber, "log", 0, fixture.epochMillis, 1, 0, 0, 0, false);
+    ModuleDefinition definition = new ModuleDefinition(moduleId, name, List.of(version));
+    fixture.changeCatalog(catalog -> catalog.setModule(1, definition));
+    return definition;
   }
 
   @Test

@@ -249,6 +249,8 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     }
     if (index == damagedIndex) {
       visitor.onDamage("entry " + index + " is damaged");
+    } else if (index < historyStartIndex) {
+      visitor.onHistoryEnd(historyStartIndex > 1 ? Long.MAX_VALUE : 0);
     }
   }
 

@@ -95,8 +95,14 @@ public interface GroupLog {
   /** Returns whether that entry was appended to this log. It may have expired since. */
   boolean hasEntry(long index, long term);
 
-  /** Passes the newest gap in the history, or null if none precedes a retained entry. */
-  void findHistoryGap(Consumer<@Nullable HistoryGap> callback);
+  /**
+   * Passes the newest gap in the history, or null.
+   *
+   * @param includesUncopied whether a snapshot's gap counts although the entries after it have been
+   *     deleted. It then extends to the first retained entry. Without it, such a gap is taken for
+   *     one whose copied files have expired
+   */
+  void findHistoryGap(boolean includesUncopied, Consumer<@Nullable HistoryGap> callback);
 
   /** Returns a number that rises whenever damage may have made a new gap. */
   long getDamageCount();
@@ -117,6 +123,9 @@ public interface GroupLog {
       int maxBytes,
       ToLongFunction<LogEntry> getProposalMillis,
       Consumer<@Nullable HistoryChunk> callback);
+
+  /** Returns the longer history of each owner from two extracts that end at the same entry. */
+  HistoryChunk mergeExtracts(HistoryChunk first, HistoryChunk second);
 
   /** Durably adds {@code chunk}, which ends just before the successor of {@code gap}. */
   void importHistory(
@@ -142,6 +151,20 @@ public interface GroupLog {
     default long getNextIndex(long visitedIndex) {
       return visitedIndex - 1;
     }
+
+    /** Returns when {@code entry} was proposed, or {@link Long#MAX_VALUE}. */
+    default long getProposalMillis(LogEntry entry) {
+      return Long.MAX_VALUE;
+    }
+
+    /**
+     * Ends the visit because the next entry is not retained, or because there is none.
+     *
+     * @param startMillis a descending visit of one owner has passed all of that owner's entries
+     *     that were proposed from this time on. It is 0 if none is missing, and {@link
+     *     Long#MAX_VALUE} if only the visited entries show how far the history reaches
+     */
+    default void onHistoryEnd(long startMillis) {}
 
     /** Ends the visit because the next entry is retained, but damaged or unreadable. */
     void onDamage(String description);

@@ -8,8 +8,15 @@ package dev.pawl.storage;
  * @param successorTerm 0 in that case
  * @param lastTerm the term of the gap's last entry if a snapshot ended there, or 0 if it is
  *     unknown. It identifies the gap to a log that ends there too, and so lacks the successor
+ * @param successorSegment no later than the local WAL's segment that had the successor when the gap
+ *     was found, or 0. The segment may be deleted before a chunk arrives
  */
-public record HistoryGap(long successorIndex, long successorTerm, long lastTerm) {
+public record HistoryGap(
+    long successorIndex, long successorTerm, long lastTerm, long successorSegment) {
+  public HistoryGap(long successorIndex, long successorTerm, long lastTerm) {
+    this(successorIndex, successorTerm, lastTerm, 0);
+  }
+
   public HistoryGap(long successorIndex, long successorTerm) {
     this(successorIndex, successorTerm, 0);
   }

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,10 +62,12 @@ class HistoryExtractsTest {
 
   private final Splitter splitter = new Splitter();
   private final Map<Integer, TreeMap<Long, LogEntry>> entriesByGroupId = new HashMap<>();
+  private final IdentityHashMap<LogEntry, Long> proposalMillisByEntry = new IdentityHashMap<>();
   private SimulatedNode node = new SimulatedNode(1);
   private SplittableRandom random = new SplittableRandom(1);
   private long term = 1;
   private boolean hasMoved;
+  private boolean hasDeletedFile;
 
   @BeforeEach
   void startNode() {
@@ -81,11 +86,8 @@ class HistoryExtractsTest {
 
     assertThat(checkHistory(GROUP, QUIET)).isEqualTo(100);
     assertThat(node.readHistory(GROUP, 100)).isEmpty();
-    IntToLongFunction starts =
-        node.awaitResult(
-            callback -> node.getLog(GROUP).findHistoryStarts(_ -> Long.MAX_VALUE, callback));
-    assertThat(starts.applyAsLong(QUIET)).isZero();
-    assertThat(starts.applyAsLong(NOISY)).isPositive();
+    assertThat(findStartMillis(QUIET)).isZero();
+    assertThat(findStartMillis(NOISY)).isPositive();
   }
 
   @Test
@@ -204,6 +206,180 @@ class HistoryExtractsTest {
 
     assertThat(readParts(GROUP, QUIET, node.getLog(GROUP).getLastIndex(), -1).damage)
         .contains("wrong checksum");
+  }
+
+  enum Fault {
+    FLIPPED_BIT,
+    DELETED_FILE,
+    FILE_DELETED_WHILE_STOPPED,
+    DAMAGED_MANIFEST,
+    DELETED_MANIFEST
+  }
+
+  /** Only the scrubber, or the start of the node, reads the file before the copy. */
+  @ParameterizedTest
+  @EnumSource(Fault.class)
+  void lostExtractIsCopiedFromAPeer(Fault fault) throws IOException {
+    SimulatedNode peer = createNodeWithTwoExtracts(2);
+    createNodeWithTwoExtracts(3);
+
+    injectFault(fault);
+    node.runFor(Duration.ofMinutes(2));
+
+    assertThat(node.getDamagedFileCount()).isEqualTo(fault == Fault.DELETED_MANIFEST ? 0 : 1);
+    PartCollector damaged = readParts(GROUP, QUIET, node.getLog(GROUP).getLastIndex(), -1);
+    assertThat(damaged.parts).hasSizeLessThan(20);
+    assertThat(damaged.startMillis).isPositive();
+    assertThat(findStartMillis(QUIET)).isPositive();
+
+    copyHistory(GROUP, false, peer);
+    for (int round = 0; round < 2; round++) {
+      assertThat(checkHistory(GROUP, QUIET)).isEqualTo(20);
+      assertThat(readParts(GROUP, QUIET, node.getLog(GROUP).getLastIndex(), -1).startMillis)
+          .isZero();
+      appendBurst(GROUP);
+      node.restart();
+      node.getStorage().setHistorySplitter(splitter);
+      node.runFor(Duration.ofMinutes(2));
+      assertThat(node.findHistoryGap(GROUP)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELETED_FILE", "FILE_DELETED_WHILE_STOPPED"})
+  void readOfAMissingExtractReportsDamage(Fault fault) throws IOException {
+    createNodeWithTwoExtracts(2);
+
+    injectFault(fault);
+
+    assertThat(readParts(GROUP, QUIET, node.getLog(GROUP).getLastIndex(), -1).damage)
+        .contains(".extract is missing");
+  }
+
+  @Test
+  void damagedCopyIsRepairedAfterItsSuccessorWasDeleted() {
+    SimulatedNode peer = createNodeWithTwoExtracts(2);
+    moveGroupsTo(createNode(3, CONFIG));
+    appendBurst(GROUP);
+    node.listFiles("data/wal", ".extract").forEach(path -> node.getDisk().flipBit(path, 2));
+    node.runFor(Duration.ofMinutes(2));
+
+    copyHistory(GROUP, false, peer);
+
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(20);
+  }
+
+  @Test
+  void replicaThatDeletesItsFirstEntryBeforeItsCopyStillCopies() {
+    SimulatedNode peer = createNodeWithTwoExtracts(2);
+    long snapshotIndex = peer.getLog(GROUP).getLastIndex();
+    appendBurst(GROUP);
+    node = createNode(3, CONFIG);
+    hasMoved = true;
+    node.getLog(GROUP).reset(snapshotIndex, term);
+    for (LogEntry entry : entriesByGroupId.get(GROUP).tailMap(snapshotIndex + 1).values()) {
+      node.getLog(GROUP).append(entry);
+      releaseEntries(GROUP);
+    }
+    assertThat(node.readHistory(GROUP, snapshotIndex + 1)).isEmpty();
+    HistoryGap gap = node.findHistoryGap(GROUP, true).orElseThrow();
+    // The successor of that gap is deleted too, before its chunk arrives.
+    appendBurst(GROUP);
+    node.importHistory(GROUP, gap, peer.exportHistory(GROUP, gap, 1 << 18));
+
+    copyHistory(GROUP, true, peer);
+
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(20);
+  }
+
+  @Test
+  void copyMergesTheOwnersThatDifferentPeersHaveLost() throws IOException {
+    List<SimulatedNode> peers = new ArrayList<>();
+    for (int lostFileIndex = 0; lostFileIndex < 2; lostFileIndex++) {
+      entriesByGroupId.clear();
+      random = new SplittableRandom(1);
+      node = createNode(2 + lostFileIndex, CONFIG);
+      for (int ownerId : List.of(QUIET, 3, 4)) {
+        appendCommands(GROUP, 10, 100, _ -> ownerId);
+        appendBurst(GROUP);
+      }
+      node.getDisk().flipBit(listExtractsByAge().get(1 + lostFileIndex), 20);
+      peers.add(node);
+    }
+    LogEntry last = entriesByGroupId.get(GROUP).lastEntry().getValue();
+    node = createNode(4, CONFIG);
+    hasMoved = true;
+    node.getLog(GROUP).reset(last.index() - 1, term);
+    node.getLog(GROUP).append(last);
+    releaseEntries(GROUP);
+
+    copyHistory(GROUP, true, peers.toArray(SimulatedNode[]::new));
+
+    assertThat(IntStream.of(QUIET, 3, 4).map(ownerId -> checkHistory(GROUP, ownerId)))
+        .containsExactly(10, 10, 10);
+  }
+
+  /** Every such node has the same entries. */
+  private SimulatedNode createNodeWithTwoExtracts(long seed) {
+    entriesByGroupId.clear();
+    random = new SplittableRandom(1);
+    node = createNode(seed, CONFIG);
+    for (int round = 0; round < 2; round++) {
+      appendCommands(GROUP, 10, 100, _ -> QUIET);
+      appendBurst(GROUP);
+    }
+    return node;
+  }
+
+  private List<Path> listExtractsByAge() {
+    return node.listFiles("data/wal", ".extract").stream()
+        .sorted(
+            Comparator.comparing(it -> Long.valueOf(it.getFileName().toString().split("-", 2)[0])))
+        .toList();
+  }
+
+  private void injectFault(Fault fault) throws IOException {
+    boolean isOfManifest = fault == Fault.DAMAGED_MANIFEST || fault == Fault.DELETED_MANIFEST;
+    Path path =
+        (isOfManifest ? node.listFiles("data/wal", "extract.manifest") : listExtractsByAge())
+            .getFirst();
+    if (isOfManifest || fault == Fault.FILE_DELETED_WHILE_STOPPED) {
+      node.kill();
+    }
+    if (fault == Fault.FLIPPED_BIT || fault == Fault.DAMAGED_MANIFEST) {
+      node.getDisk().flipBit(path, 2);
+    } else {
+      node.getDisk().createPlatform().files().delete(path);
+    }
+    node.getStorage().setHistorySplitter(splitter);
+    hasMoved = true;
+  }
+
+  /** Takes whole entries from the first of {@code peers}, and extracts from all. */
+  private void copyHistory(int groupId, boolean includesUncopied, SimulatedNode... peers) {
+    HistoryGap.ImportResult result = HistoryGap.ImportResult.STORED;
+    while (result == HistoryGap.ImportResult.STORED) {
+      HistoryGap gap = node.findHistoryGap(groupId, includesUncopied).orElse(null);
+      HistoryChunk chunk =
+          Stream.of(peers)
+              .filter(_ -> gap != null)
+              .map(peer -> peer.exportHistory(groupId, gap, 1 << random.nextInt(15, 20)))
+              .filter(answer -> !answer.entries().isEmpty())
+              .reduce(
+                  (a, b) ->
+                      !a.isExtract()
+                          ? a
+                          : b.isExtract() ? node.getLog(groupId).mergeExtracts(a, b) : b)
+              .orElse(null);
+      result = chunk == null ? null : node.importHistory(groupId, gap, chunk);
+    }
+  }
+
+  private long findStartMillis(int ownerId) {
+    IntToLongFunction starts =
+        node.awaitResult(
+            callback -> node.getLog(GROUP).findHistoryStarts(_ -> Long.MAX_VALUE, callback));
+    return starts.applyAsLong(ownerId);
   }
 
   @Test
@@ -326,6 +502,7 @@ class HistoryExtractsTest {
             .createPlatform()
             .files()
             .delete(extracts.get(random.nextInt(extracts.size())));
+        hasDeletedFile = true;
         node.getStorage().setHistorySplitter(splitter);
       }
       IntStream.range(0, 6).forEach(ownerId -> checkHistory(groupId, ownerId));
@@ -354,15 +531,7 @@ class HistoryExtractsTest {
             log.append(last);
           }
           releaseEntries(groupId);
-          HistoryGap.ImportResult result = HistoryGap.ImportResult.STORED;
-          while (result == HistoryGap.ImportResult.STORED) {
-            HistoryGap gap = node.findHistoryGap(groupId).orElse(null);
-            HistoryChunk chunk =
-                gap == null
-                    ? HistoryChunk.EMPTY
-                    : source.exportHistory(groupId, gap, 1 << random.nextInt(15, 20));
-            result = chunk.entries().isEmpty() ? null : node.importHistory(groupId, gap, chunk);
-          }
+          copyHistory(groupId, true, source);
         });
   }
 
@@ -425,6 +594,7 @@ class HistoryExtractsTest {
         if (!extracts.isEmpty()) {
           Path lost = extracts.get(random.nextInt(extracts.size()));
           node.getDisk().createPlatform().files().delete(lost);
+          hasDeletedFile = true;
         }
       }
       default -> node.runFor(Duration.ofMillis(random.nextInt(500)));
@@ -439,7 +609,19 @@ class HistoryExtractsTest {
     PartCollector descending = readParts(groupId, ownerId, lastIndex, -1);
     List<String> all = new PartCollector(ownerId, 1).addEntries(entriesByGroupId.get(groupId));
     int count = descending.parts.size();
-    assertThat(descending.damage).isNull();
+    if (descending.damage != null) {
+      assertThat(hasDeletedFile).as(descending.damage).isTrue();
+      assertThat(descending.damage).contains(".extract is missing");
+    }
+    // A read claims to reach a time only if it has visited each of the owner's parts since.
+    entriesByGroupId.get(groupId).values().stream()
+        .filter(entry -> decodeParts(entry.payload()).containsKey(ownerId))
+        .limit(all.size() - count)
+        .forEach(
+            entry ->
+                assertThat(descending.startMillis)
+                    .as("start of a read that lacks entry %d", entry.index())
+                    .isGreaterThan(proposalMillisByEntry.get(entry)));
     assertThat(descending.parts.reversed()).isEqualTo(all.subList(all.size() - count, all.size()));
     long fromIndex = random.nextLong(entriesByGroupId.get(groupId).firstKey(), lastIndex + 1);
     for (long index : count == 0 ? List.of(fromIndex) : List.of(fromIndex, descending.partIndex)) {
@@ -493,6 +675,7 @@ class HistoryExtractsTest {
   }
 
   private void putEntry(int groupId, LogEntry entry) {
+    proposalMillisByEntry.put(entry, node.getEpochMillis());
     node.getLog(groupId).append(entry);
     entriesByGroupId.computeIfAbsent(groupId, _ -> new TreeMap<>()).put(entry.index(), entry);
   }
@@ -537,6 +720,7 @@ class HistoryExtractsTest {
     final List<String> parts = new ArrayList<>();
     long visitedIndex;
     long partIndex;
+    long startMillis = Long.MAX_VALUE;
     String damage;
     private final int ownerId;
     private final int step;
@@ -570,6 +754,11 @@ class HistoryExtractsTest {
     @Override
     public long getNextIndex(long index) {
       return index + step;
+    }
+
+    @Override
+    public void onHistoryEnd(long newStartMillis) {
+      startMillis = newStartMillis;
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** No entry that was proposed after the reported start of a history is missing. */
@@ -26,6 +27,7 @@ class HistoryStartTest {
 
   private final TreeMap<Long, Long> proposalMillisByIndex = new TreeMap<>();
   private final SimulatedNode node = new SimulatedNode(1);
+  private long leaderLeadMillis;
 
   @BeforeEach
   void startNode() {
@@ -97,6 +99,19 @@ class HistoryStartTest {
     checkStart();
   }
 
+  /** The leader's clock is ahead of this node's, within the tolerated skew or far beyond it. */
+  @ParameterizedTest
+  @CsvSource({"3000, false", "3000, true", "3600000, false", "3600000, true"})
+  void startIsInTheTimeOfTheEntries(long leadMillis, boolean isIdle) {
+    leaderLeadMillis = leadMillis;
+    appendEntries(GROUP, isIdle ? 50 : 400);
+    appendEntries(OTHER_GROUP, isIdle ? 400 : 0);
+    appendEntries(GROUP, 1);
+
+    assertThat(node.readHistory(GROUP, 1)).isEmpty();
+    checkStart();
+  }
+
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 10);
   }
@@ -139,7 +154,7 @@ class HistoryStartTest {
     for (int offset = 0; offset < count; offset++) {
       long index = log.getLastIndex() + 1;
       if (groupId == GROUP) {
-        proposalMillisByIndex.put(index, node.getEpochMillis());
+        proposalMillisByIndex.put(index, node.getEpochMillis() + leaderLeadMillis);
       }
       log.append(createEntry(index));
       node.syncLogs();

@@ -144,9 +144,15 @@ public final class SimulatedNode extends TestNode implements Scheduler {
   public void close() {}
 
   Optional<HistoryGap> findHistoryGap(int groupId) {
+    return findHistoryGap(groupId, /* includesUncopied= */ false);
+  }
+
+  Optional<HistoryGap> findHistoryGap(int groupId, boolean includesUncopied) {
     return awaitResult(
         callback ->
-            getLog(groupId).findHistoryGap(gap -> callback.accept(Optional.ofNullable(gap))));
+            getLog(groupId)
+                .findHistoryGap(
+                    includesUncopied, gap -> callback.accept(Optional.ofNullable(gap))));
   }
 
   HistoryChunk exportHistory(int groupId, HistoryGap gap, int maxBytes) {

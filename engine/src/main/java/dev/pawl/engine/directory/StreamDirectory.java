@@ -113,8 +113,17 @@ public final class StreamDirectory {
 
   /** Returns the epoch of the stream's restore or, if this node has missed that, of a later one. */
   public @Nullable Long findRestoreEpoch(ActiveStream stream) {
-    var restore =
-        stream.definition().isRestored() ? restoreEpochsByStreamId.ceilingEntry(stream.id()) : null;
+    return findRestoreEpoch(stream.definition());
+  }
+
+  /** Returns a time after the end of the stream's restore, or 0 if it was not restored. */
+  public long getRestoreMillis(StreamDefinition stream) {
+    Long epoch = findRestoreEpoch(stream);
+    return epoch == null ? 0 : (epoch + 1) * 1_000;
+  }
+
+  private @Nullable Long findRestoreEpoch(StreamDefinition stream) {
+    var restore = stream.isRestored() ? restoreEpochsByStreamId.ceilingEntry(stream.id()) : null;
     return restore == null ? null : restore.getValue();
   }
 

@@ -77,6 +77,7 @@ final class BacktestRequests {
 
   void backtestModule(Call call, ActiveStream target, BacktestModule request) {
     HistoryScope.checkStartTime(request.sinceMillis(), directory);
+    HistoryScope.checkRestoreTime(request.sinceMillis(), target, directory);
     ActiveModule module = target.getModule(request.module(), request.moduleId());
     if (request.code() != null) {
       directory.getCandidates().addCode(target.tenant().getId(), request.codeId(), request.code());

@@ -26,7 +26,10 @@ abstract class BackwardScan implements GroupLog.HistoryVisitor {
   private long readBytes;
   private boolean isSatisfied;
   private boolean hasPassedStartTime;
-  private long historyStartMillis;
+
+  /** The scan has provably passed every entry of its tenant from this time on. */
+  private long historyStartMillis = Long.MAX_VALUE;
+
   private @Nullable String damage;
 
   BackwardScan(HistoryScope scope, long lastIndex) {
@@ -40,28 +43,8 @@ abstract class BackwardScan implements GroupLog.HistoryVisitor {
   /** Reads the next part of the history, and tells {@code onDone} whether the scan has ended. */
   final void readMore(Replica replica, Consumer<Boolean> onDone) {
     readBytes = 0;
-    // A gap may be filled during the read, and history may expire, so it asks before and after.
-    updateHistoryStart(
-        replica,
-        () ->
-            replica.readHistory(
-                nextIndex,
-                this,
-                () ->
-                    updateHistoryStart(
-                        replica, () -> onDone.accept(isSatisfied || readBytes < MAX_READ_BYTES))));
-  }
-
-  private void updateHistoryStart(Replica replica, Runnable onDone) {
-    if (!scope.hasStartTime() || hasPassedStartTime || isSatisfied) {
-      onDone.run();
-      return;
-    }
-    replica.findHistoryStarts(
-        starts -> {
-          historyStartMillis = Math.max(historyStartMillis, starts.applyAsLong(scope.tenantId()));
-          onDone.run();
-        });
+    replica.readHistory(
+        nextIndex, this, () -> onDone.accept(isSatisfied || readBytes < MAX_READ_BYTES));
   }
 
   @Override
@@ -72,14 +55,25 @@ abstract class BackwardScan implements GroupLog.HistoryVisitor {
   @Override
   public final boolean visit(LogEntry entry) {
     if (entry.isCommand()) {
-      hasPassedStartTime |=
-          scope.hasStartTime()
-              && HistoryParser.readTimeMillis(entry.payload()) < scope.sinceMillis();
+      if (scope.hasStartTime()) {
+        historyStartMillis = Math.min(historyStartMillis, getProposalMillis(entry) + 1);
+        hasPassedStartTime = historyStartMillis <= scope.sinceMillis();
+      }
       isSatisfied = !visitCommand(entry, hasPassedStartTime);
     }
     nextIndex = entry.index() - 1;
     readBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
     return !isSatisfied && readBytes < MAX_READ_BYTES;
+  }
+
+  @Override
+  public final long getProposalMillis(LogEntry entry) {
+    return entry.isCommand() ? HistoryParser.readTimeMillis(entry.payload()) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public final void onHistoryEnd(long startMillis) {
+    historyStartMillis = Math.min(historyStartMillis, startMillis);
   }
 
   @Override
@@ -98,14 +92,16 @@ abstract class BackwardScan implements GroupLog.HistoryVisitor {
     } else if (damage != null) {
       return scope.describeDamage(damage);
     }
-    return historyStartMillis <= scope.sinceMillis()
+    return isSatisfied || !scope.hasStartTime() || historyStartMillis <= scope.sinceMillis()
         ? null
         : Failure.of(
             ErrorCode.HISTORY_EXPIRED,
             "the history on the leader of partition %d starts at %s, after the requested %s; 'pawl tenant usage' shows each stream's history_start"
                 .formatted(
                     scope.partitionId(),
-                    Instant.ofEpochMilli(historyStartMillis),
+                    historyStartMillis == Long.MAX_VALUE
+                        ? "its last snapshot"
+                        : Instant.ofEpochMilli(historyStartMillis),
                     Instant.ofEpochMilli(scope.sinceMillis())));
   }
 }

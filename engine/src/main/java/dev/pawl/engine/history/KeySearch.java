@@ -1,6 +1,7 @@
 package dev.pawl.engine.history;
 
 import dev.pawl.engine.log.HistoryParser;
+import dev.pawl.protocol.Failure;
 import dev.pawl.storage.LogEntry;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ final class KeySearch extends BackwardScan {
   /** The same keys, since most callbacks have one that is known. */
   private final Set<String> knownKeys = new HashSet<>();
 
+  private @Nullable ReplacedModuleSearch replacedModules;
   private long sizeBytes;
 
   /** The lowest key that did not fit. */
@@ -34,10 +36,24 @@ final class KeySearch extends BackwardScan {
                     && !knownKeys.contains(key));
   }
 
+  /** Makes the search fail if the module has had a callback under an earlier id. */
+  void refuseReplacedModules(HistoryScope scope) {
+    replacedModules = ReplacedModuleSearch.createIfNeeded(scope);
+  }
+
+  /** Returns why a search that has ended may have missed a key, or null. */
+  @Nullable Failure findFailure() {
+    Failure failure = replacedModules == null ? null : replacedModules.findFailure();
+    return failure != null ? failure : findGap();
+  }
+
   @Override
   boolean visitCommand(LogEntry entry, boolean isBeforeStartTime) {
     if (!isBeforeStartTime) {
       parser.visitCallbackKeys(entry.payload(), this::addKey);
+      if (replacedModules != null) {
+        replacedModules.visitEntry(entry.payload());
+      }
     }
     return !isBeforeStartTime;
   }

@@ -131,7 +131,12 @@ final class OutputReplay implements ReplayRequests.ReplayTask {
   private OutputSearch.Source getSource(OutputSearch ended, ActiveStream stream) {
     OutputSearch.Source source = ended.findSource();
     String damage = ended.findDamage();
-    if (source != null) {
+    if (source != null && source.isReplaced()) {
+      throw new PawlException(
+          ErrorCode.HISTORY_EXPIRED,
+          "the module that made output %s has since been removed, or deployed with a reset of its states"
+              .formatted(formatOutputId()));
+    } else if (source != null) {
       return source;
     } else if (ended.isDecided()) {
       throw createNotFound();

@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * sequence, so it counts back from the partition's last one, through all tenants' records.
  */
 final class OutputSearch extends BackwardScan {
-  /** The checkpoint of an output or a dead letter, in an entry of that time. */
-  record Source(String key, Location location, long entryTimeMillis) {}
+  /**
+   * The checkpoint of an output or a dead letter, in an entry of that time.
+   *
+   * @param isReplaced whether its module has since been reset or removed
+   */
+  record Source(String key, Location location, long entryTimeMillis, boolean isReplaced) {}
 
   /**
    * A record that has taken {@code count} sequences.
@@ -32,7 +36,7 @@ final class OutputSearch extends BackwardScan {
    */
   private record Allocation(long count, @Nullable Source source, long floor) {}
 
-  private final int moduleId;
+  private final HistoryScope scope;
   private final long sequence;
   private final Map<Long, Long> sequencesByFloor;
   private long lastSequence;
@@ -43,7 +47,7 @@ final class OutputSearch extends BackwardScan {
   OutputSearch(HistoryScope scope, long lastIndex, PartitionState state, long sequence) {
     super(scope, lastIndex);
     sequencesByFloor = state.getLostSequences().copyValuesByFloor();
-    moduleId = scope.moduleId();
+    this.scope = scope;
     lastSequence = state.getRetained().getLastSequence();
     this.sequence = sequence;
   }
@@ -78,17 +82,23 @@ final class OutputSearch extends BackwardScan {
   private List<Allocation> listAllocations(LogEntry entry) {
     List<Allocation> allocations = new ArrayList<>();
     RecordCursor record = new RecordCursor().openEntry(Format1Entry.translate(entry.payload(), 0));
+    int streamId = 0;
     for (int index = 0; record.advance(); index++) {
+      streamId = record.getType() == RecordType.SUBJECT ? record.getStreamId() : streamId;
       int count = countBodies(record);
       if (count > 0) {
         boolean isInScope =
-            record.getType() == RecordType.CHECKPOINT && record.getModuleId() == moduleId;
+            record.getType() == RecordType.CHECKPOINT
+                && streamId == scope.streamId()
+                && (record.getModuleId() == scope.moduleId()
+                    || scope.mayBeReplacedModule(record.getModuleId(), record.getModuleVersion()));
         Source checkpoint =
             isInScope
                 ? new Source(
                     record.getKey().decodeText(),
                     new Location(entry.index(), index),
-                    record.getHeader().timeMillis())
+                    record.getHeader().timeMillis(),
+                    record.getModuleId() != scope.moduleId())
                 : null;
         allocations.add(new Allocation(count, checkpoint, 0));
       } else if (record.getType() == RecordType.START_TERM) {

@@ -105,6 +105,9 @@ final class RebuildRequests {
     }
     if (request.sinceMillis() != 0) {
       HistoryScope.checkStartTime(request.sinceMillis(), directory);
+      if (request.key() == null) {
+        HistoryScope.checkRestoreTime(request.sinceMillis(), target, directory);
+      }
     }
     Function<ActiveStream, Task.Progress> step =
         request.pageToken().length == 0

@@ -58,6 +58,9 @@ final class RewindLoader {
   /** Selects the keys above {@code lastKey} that have had a callback up to {@code lastIndex}. */
   RewindLoader selectKeysAfter(@Nullable String lastKey, long lastIndex) {
     search = new KeySearch(scope, lastIndex, lastKey, maxBytes);
+    if (writeRule == Rewind.WriteRule.UNDO) {
+      search.refuseReplacedModules(scope);
+    }
     return this;
   }
 
@@ -110,7 +113,7 @@ final class RewindLoader {
         hasEnded -> {
           isReading = false;
           if (hasEnded) {
-            gap = current.findGap();
+            gap = current.findFailure();
             keys = current.listKeys();
             hasOmittedKeys = current.hasOmittedKeys();
             search = null;

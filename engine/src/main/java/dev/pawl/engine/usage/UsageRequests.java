@@ -33,6 +33,7 @@ import dev.pawl.protocol.PartitionRequest.Usage;
 import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.node.Definitions;
 import dev.pawl.replication.Replica;
 import java.util.ArrayList;
@@ -121,9 +122,16 @@ final class UsageRequests {
   private List<HistoryStart> listStarts(IntPredicate tenantFilter, IntToLongFunction starts) {
     return state.getStreams().select(PartitionRequest.ALL_STREAMS).stream()
         .filter(stream -> tenantFilter.test(stream.getTenantId()))
-        .map(stream -> new HistoryStart(stream.getId(), starts.applyAsLong(stream.getTenantId())))
+        .map(stream -> new HistoryStart(stream.getId(), findStartMillis(stream, starts)))
         .filter(start -> start.startMillis() > 0)
         .toList();
+  }
+
+  private long findStartMillis(StreamState stream, IntToLongFunction starts) {
+    StreamDefinition definition = directory.findDefinition(stream.getId());
+    return Math.max(
+        starts.applyAsLong(stream.getTenantId()),
+        definition == null ? 0 : directory.getRestoreMillis(definition));
   }
 
   private void replyTotals(Call call, IntPredicate tenantFilter, List<HistoryStart> starts) {

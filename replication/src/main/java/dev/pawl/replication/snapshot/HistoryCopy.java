@@ -193,7 +193,9 @@ public final class HistoryCopy {
     isAwaitingStorage = true;
     searchedDamageCount = getWal().getDamageCount();
     long commitIndex = group.log.getCommitIndex();
-    getWal().findHistoryGap(found -> onGapFound(found, commitIndex));
+    boolean includesUncopied =
+        host.isHistoryCompletionStored && !group.log.getHardState().isHistoryComplete();
+    getWal().findHistoryGap(includesUncopied, found -> onGapFound(found, commitIndex));
   }
 
   private void findInputGap() {

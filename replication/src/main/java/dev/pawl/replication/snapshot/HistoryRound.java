@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 /**
  * Asks the other replicas in turn for one chunk of a {@link HistoryCopy}. The first that has the
  * chunk ends the round, unless release 0.2.0 has stored some of its entries without their inputs.
- * An extract is taken only if no member that answers has the entries whole.
+ * An extract is taken only if no member that answers has the entries whole. It is merged from all
+ * answers, since a tenant may have been heavy, or a file damaged, on one member alone.
  */
 final class HistoryRound {
   private final LocalReplica group;
@@ -35,7 +36,7 @@ final class HistoryRound {
   private HistoryChunk extract = HistoryChunk.EMPTY;
   private boolean hasCompleteSource;
 
-  /** Whether the copy has reached the extracts, so that the first one ends the round. */
+  /** Whether the copy has reached the extracts, after which it waits for no silent member. */
   private final boolean followsExtract;
 
   HistoryRound(LocalReplica group, int preferredId, boolean isInputGap, boolean followsExtract) {
@@ -57,9 +58,15 @@ final class HistoryRound {
 
   /** Returns the source to ask, or {@link Replica#NO_NODE} if the round has ended. */
   int getSourceId() {
-    return sourceIds.isEmpty() || hasAllInputs() || (followsExtract && extract.isExtract())
+    if (sourceIds.isEmpty() || hasAllInputs()) {
+      return Replica.NO_NODE;
+    }
+    int sourceId = sourceIds.element();
+    return followsExtract
+            && extract.isExtract()
+            && group.host.peers.get(sourceId).hasHistoryTimedOut
         ? Replica.NO_NODE
-        : sourceIds.element();
+        : sourceId;
   }
 
   void skipSource() {
@@ -80,7 +87,9 @@ final class HistoryRound {
     if (answer.isExtract()) {
       // The whole entries have expired on that member.
       hasCompleteSource = true;
-      extract = isInputGap || extract.isExtract() ? extract : answer;
+      if (!isInputGap) {
+        extract = extract.isExtract() ? group.log.getWal().mergeExtracts(extract, answer) : answer;
+      }
     } else if (!answer.entries().isEmpty()) {
       chunk = chunk.entries().isEmpty() ? answer : fillInputsFrom(answer);
     }

@@ -5,10 +5,16 @@ import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.BacktestFinding;
+import dev.pawl.protocol.PartitionRequest.BacktestModule;
+import dev.pawl.protocol.PartitionRequest.BacktestPage;
+import dev.pawl.protocol.PartitionRequest.CandidateCode;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.SkippedInstance;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
@@ -17,6 +23,7 @@ import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.frames.MessageCursor;
 import dev.pawl.protocol.frames.SendResults;
 import dev.pawl.protocol.routing.StreamRouting;
+import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +115,32 @@ final class TestStream {
     int partition = getPartition(key);
     return cluster.callPartition(
         getLeaderIdsByGroup().get(partition), partition, new ReplayInstance(streamId, MODULE, key));
+  }
+
+  /**
+   * Backtests {@code wat} in the partitions of {@code keys}. A skipped instance's failure is
+   * thrown.
+   */
+  long countBacktestedInputs(String wat, long sinceMillis, List<String> keys) {
+    CandidateCode code = new CandidateCode(TestCluster.compile(wat), Bytes.EMPTY);
+    long inputCount = 0;
+    for (int partition : keys.stream().map(this::getPartition).distinct().toList()) {
+      int leaderId = getLeaderIdsByGroup().get(partition);
+      BacktestModule request =
+          new BacktestModule(
+              streamId, MODULE, PartitionRequest.UNCHECKED, sinceMillis, 1, code, Bytes.EMPTY);
+      do {
+        BacktestPage page = cluster.callPartition(leaderId, partition, request);
+        for (BacktestFinding finding : page.findings()) {
+          if (finding instanceof SkippedInstance skipped) {
+            throw skipped.failure().toException();
+          }
+        }
+        inputCount += page.counts().inputCount();
+        request = request.createNext(page, code);
+      } while (request.pageToken().length > 0);
+    }
+    return inputCount;
   }
 
   private List<Integer> getLeaderIdsByGroup() {

@@ -130,7 +130,7 @@ public final class Wal implements Closeable {
             ownerUsage,
             owner.directoryId(),
             config.historyBytes(),
-            context.clock());
+            context);
     archive = new HistoryArchive(directory, segments, extracts, expiryClock, config, context);
     reclaimer =
         new SegmentReclaimer(
@@ -297,6 +297,7 @@ public final class Wal implements Closeable {
         _ -> {
           verifier.verifyFiles(scrubber);
           archive.verifyFiles(scrubber);
+          extracts.verifyFiles(scrubber);
         });
     preparer.requestSegment(tail.header().segmentNumber() + 1);
     writerThread.execute(

@@ -5,6 +5,7 @@ import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.HistoryGap;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.wal.reader.ChunkExtract;
 import dev.pawl.storage.wal.reader.HistoryArchive;
 import dev.pawl.storage.wal.reader.HistoryExtracts;
 import dev.pawl.storage.wal.reader.WalReaders;
@@ -218,7 +219,7 @@ final class WalLog implements GroupLog, OpenLog {
       ToLongFunction<LogEntry> getProposalMillis, Consumer<IntToLongFunction> callback) {
     HistoryExtracts extracts = wal.getReaders().getExtracts();
     queryHistory(
-        cursor -> cursor.findStartMillisByOwner(extracts, getProposalMillis),
+        cursor -> cursor.findStartMillisByOwner(getProposalMillis),
         _ -> extracts.getNowMillis(),
         callback);
   }
@@ -229,7 +230,7 @@ final class WalLog implements GroupLog, OpenLog {
   }
 
   @Override
-  public void findHistoryGap(Consumer<@Nullable HistoryGap> callback) {
+  public void findHistoryGap(boolean includesUncopied, Consumer<@Nullable HistoryGap> callback) {
     boolean startsAtFirstEntry =
         getLastIndex() == 0
             || (state.hasOrdinal(getLastIndex())
@@ -240,7 +241,7 @@ final class WalLog implements GroupLog, OpenLog {
       // A search that fails must not report a complete history.
       HistoryGap unknown = new HistoryGap(getLastIndex() + 1, 0);
       queryHistory(
-          cursor -> Optional.ofNullable(cursor.findNewestGap()),
+          cursor -> Optional.ofNullable(cursor.findNewestGap(includesUncopied)),
           Optional.of(unknown),
           gap -> callback.accept(gap.orElse(null)));
     }
@@ -269,6 +270,11 @@ final class WalLog implements GroupLog, OpenLog {
                     gap, maxBytes, getProposalMillis, wal.getReaders().getExporter())),
         Optional.<HistoryChunk>empty(),
         chunk -> callback.accept(chunk.orElse(null)));
+  }
+
+  @Override
+  public HistoryChunk mergeExtracts(HistoryChunk first, HistoryChunk second) {
+    return ChunkExtract.mergeChunks(first, second);
   }
 
   @Override

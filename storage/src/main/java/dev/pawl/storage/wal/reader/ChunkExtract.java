@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
+import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.HistorySplitter;
 import dev.pawl.storage.LogEntry;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * for each owner: id | minimum index - first index | part count | for each: index | sized part
  * </pre>
  */
-final class ChunkExtract {
+public final class ChunkExtract {
   /** An owner has no other parts from {@code minIndex} on. */
   private record Owner(long minIndex, NavigableMap<Long, byte[]> partsByIndex) {}
 
@@ -93,6 +95,40 @@ final class ChunkExtract {
       extract.putOwner(ownerId, minIndex, parts);
     }
     return extract;
+  }
+
+  /** See {@link dev.pawl.storage.GroupLog#mergeExtracts}. An import reports a malformed extract. */
+  public static HistoryChunk mergeChunks(HistoryChunk first, HistoryChunk second) {
+    ChunkExtract firstExtract;
+    ChunkExtract secondExtract;
+    try {
+      firstExtract = decode(first.entries().getFirst());
+      secondExtract = decode(second.entries().getFirst());
+    } catch (MalformedDataException _) {
+      return first;
+    }
+    // Beyond the shorter extract, its source may have an owner that the longer one lacks.
+    long firstIndex = Math.max(firstExtract.getFirstIndex(), secondExtract.getFirstIndex());
+    ChunkExtract merged =
+        new ChunkExtract(
+            firstExtract.slice(firstIndex, firstExtract.successorIndex).termsByFirstIndex,
+            firstExtract.successorIndex,
+            firstExtract.coversOtherOwners || secondExtract.coversOtherOwners);
+    Set<Integer> ownerIds = new TreeSet<>(firstExtract.ownersById.keySet());
+    ownerIds.addAll(secondExtract.ownersById.keySet());
+    for (int ownerId : ownerIds) {
+      ChunkExtract longer =
+          firstExtract.getMinIndex(ownerId) <= secondExtract.getMinIndex(ownerId)
+              ? firstExtract
+              : secondExtract;
+      Owner owner = longer.ownersById.get(ownerId);
+      merged.putOwner(
+          ownerId,
+          longer.getMinIndex(ownerId),
+          owner == null ? Collections.emptyNavigableMap() : owner.partsByIndex);
+    }
+    return new HistoryChunk(
+        List.of(merged.encode()), Math.min(first.writeMillis(), second.writeMillis()));
   }
 
   LogEntry encode() {

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ final class ExtractCursor {
   /** The loaded file and the newer ones of the chain, the loaded one first. */
   private final Deque<Long> fileIds = new ArrayDeque<>();
 
+  /** The last entry that {@link #findNext} has looked for. */
+  private long searchedIndex;
+
   private long previousFileId;
   private NavigableMap<Long, LogEntry> entriesByIndex = new TreeMap<>();
 
@@ -58,6 +62,7 @@ final class ExtractCursor {
    */
   @Nullable LogEntry findNext(long index) throws IOException {
     while (true) {
+      searchedIndex = index;
       if (index >= endIndex || index < minIndex) {
         LogEntry entry = history.find(index);
         ChunkExtract extract = entry == null ? history.findExtract(index) : null;
@@ -106,17 +111,29 @@ final class ExtractCursor {
     }
   }
 
+  /**
+   * Call it after a descending {@link #findNext} has returned null. See {@link
+   * dev.pawl.storage.GroupLog.HistoryVisitor#onHistoryEnd}.
+   */
+  long findStartMillis(ToLongFunction<LogEntry> getProposalMillis) throws IOException {
+    if (searchedIndex < 1) {
+      return 0;
+    }
+    return searchedIndex >= minIndex && searchedIndex < endIndex
+        ? history
+            .findStartMillisOfDeletedPart(searchedIndex, getProposalMillis)
+            .applyAsLong(ownerId)
+        : Long.MAX_VALUE;
+  }
+
   private void openChain(long index) throws IOException {
     minIndex = history.getWalPartStartIndex(index);
     endIndex = history.findFirstIndexAfterDeleted(index);
     HistoryExtracts.Coverage coverage = extracts.getCoverage();
     HistoryExtracts.Chain chain = coverage.chainsByOwnerId().get(ownerId);
     previousFileId = chain == null ? ExtractSection.NO_FILE : chain.lastFileId();
-    ChunkFile olderFile = history.findFile(minIndex - 1);
-    startNumber =
-        olderFile != null && coverage.getStartNumber(ownerId) <= olderFile.successorSegment()
-            ? olderFile.successorSegment()
-            : ChunkFile.NO_SEGMENT;
+    long minNumber = ChunkFile.getPartSegment(minIndex, history.findFile(minIndex - 1));
+    startNumber = coverage.getStartNumber(ownerId) <= minNumber ? minNumber : ChunkFile.NO_SEGMENT;
     fileIds.clear();
     entriesByIndex = new TreeMap<>();
   }
@@ -134,7 +151,7 @@ final class ExtractCursor {
     Map.Entry<Long, LogEntry> floor = entriesByIndex.floorEntry(index);
     while (floor == null) {
       long fileId = previousFileId;
-      if (hasReachedStart() || !tryLoadFile(fileId)) {
+      if (hasReachedStart() || fileId == ExtractSection.NO_FILE || !tryLoadFile(fileId)) {
         return null;
       }
       fileIds.push(fileId);

@@ -6,6 +6,7 @@ import dev.pawl.storage.wal.reader.HistoryArchive.ChunkFile;
 import dev.pawl.storage.wal.segments.GroupIndex;
 import dev.pawl.storage.wal.segments.LogState;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,8 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class ExtractExporter {
   private static final int MAX_SAVED_SCAN_COUNT = 32;
 
-  /** The newest entry that a chunk must have. */
-  private record Position(int groupId, long ordinal) {}
+  /** The oldest entry that a chunk may have, and the newest that it must have. */
+  private record Position(int groupId, long startOrdinal, long ordinal) {
+    /** Returns whether the files that a scan to here has passed have no entry of {@code other}. */
+    boolean isAtOrAfter(Position other) {
+      return groupId == other.groupId
+          && startOrdinal == other.startOrdinal
+          && ordinal >= other.ordinal;
+    }
+  }
 
   /**
    * How far the chains have been followed.
@@ -84,8 +92,8 @@ public final class ExtractExporter {
       @Nullable ChunkFile olderFile,
       int maxBytes,
       ToLongFunction<LogEntry> getProposalMillis) {
-    long startNumber = olderFile == null ? ChunkFile.NO_SEGMENT : olderFile.successorSegment();
-    Scan scan = findScan(group, successorIndex);
+    long startNumber = ChunkFile.getPartSegment(startIndex, olderFile);
+    Scan scan = findScan(getPosition(group, startIndex, successorIndex));
     Scan resumedScan = null;
     Map<Integer, NavigableMap<Long, byte[]>> partsByOwnerId = new TreeMap<>();
     long firstIndex = successorIndex;
@@ -100,9 +108,11 @@ public final class ExtractExporter {
         break;
       }
       long writeMillis = extracts.findWriteMillis(fileId);
+      Set<Integer> linkedOwnerIds = new HashSet<>(scan.fileIdsByOwnerId.keySet());
+      linkedOwnerIds.removeIf(id -> scan.fileIdsByOwnerId.getOrDefault(id, 0L) != fileId);
       List<ExtractSection> sections =
-          extracts.readIntactSections(fileId).stream()
-              .filter(it -> scan.fileIdsByOwnerId.getOrDefault(it.ownerId(), 0L) == fileId)
+          extracts.readIntactSections(fileId, linkedOwnerIds).stream()
+              .filter(it -> linkedOwnerIds.contains(it.ownerId()))
               .toList();
       Map<Integer, NavigableMap<Long, LogEntry>> entriesByOwnerId = new TreeMap<>();
       for (ExtractSection section : sections) {
@@ -114,7 +124,7 @@ public final class ExtractExporter {
       if (!entriesByOwnerId.isEmpty()) {
         resumedScan = scan.copy();
         if (partsByOwnerId.isEmpty()) {
-          saveScan(group, successorIndex, resumedScan);
+          saveScan(getPosition(group, startIndex, successorIndex), resumedScan);
           newestMillis = writeMillis;
         } else if (writeMillis < newestMillis - archive.getMaxChunkSpanMillis()) {
           break;
@@ -137,23 +147,27 @@ public final class ExtractExporter {
       scan.advance(fileId, sections);
     }
     if (partsByOwnerId.isEmpty()) {
-      saveScan(group, successorIndex, scan);
-      if (olderFile == null) {
+      saveScan(getPosition(group, startIndex, successorIndex), scan);
+      if (olderFile != null) {
+        oldestMillis = olderFile.writeMillis();
+      } else if (startIndex == 1 && scan.coverage.startNumber() == 0) {
+        // It shows that the light owners have no older part, and has no data that must expire.
+        oldestMillis = extracts.getNowMillis();
+      } else {
         return HistoryChunk.EMPTY;
       }
-      oldestMillis = olderFile.writeMillis();
     }
     ChunkExtract extract =
         createExtract(
                 group.getState(),
-                hasEnded && olderFile != null ? startIndex : firstIndex,
+                hasEnded && (olderFile != null || startIndex == 1) ? startIndex : firstIndex,
                 successorIndex,
                 scan,
                 startNumber,
                 partsByOwnerId)
             .takeNewest(successorIndex, maxBytes);
     if (resumedScan != null && extract.getFirstIndex() > startIndex) {
-      saveScan(group, extract.getFirstIndex(), resumedScan);
+      saveScan(getPosition(group, startIndex, extract.getFirstIndex()), resumedScan);
     }
     return new HistoryChunk(List.of(extract.encode()), oldestMillis);
   }
@@ -190,8 +204,14 @@ public final class ExtractExporter {
     return extract;
   }
 
-  private synchronized Scan findScan(GroupIndex group, long successorIndex) {
-    Scan saved = savedScans.get(getPosition(group, successorIndex));
+  /** The last chunk may have been shortened by another source's, so a later position serves. */
+  private synchronized Scan findScan(Position position) {
+    Scan saved =
+        savedScans.entrySet().stream()
+            .filter(entry -> entry.getKey().isAtOrAfter(position))
+            .min(Comparator.comparingLong(entry -> entry.getKey().ordinal()))
+            .map(Map.Entry::getValue)
+            .orElse(null);
     if (saved != null) {
       return saved.copy();
     }
@@ -202,14 +222,16 @@ public final class ExtractExporter {
     return scan;
   }
 
-  private synchronized void saveScan(GroupIndex group, long successorIndex, Scan scan) {
-    savedScans.putLast(getPosition(group, successorIndex), scan);
+  private synchronized void saveScan(Position position, Scan scan) {
+    savedScans.putLast(position, scan);
     if (savedScans.size() > MAX_SAVED_SCAN_COUNT) {
       savedScans.pollFirstEntry();
     }
   }
 
-  private static Position getPosition(GroupIndex group, long successorIndex) {
-    return new Position(group.getGroupId(), group.getState().getOrdinal(successorIndex - 1));
+  private static Position getPosition(GroupIndex group, long startIndex, long successorIndex) {
+    LogState state = group.getState();
+    return new Position(
+        group.getGroupId(), state.getOrdinal(startIndex), state.getOrdinal(successorIndex - 1));
   }
 }

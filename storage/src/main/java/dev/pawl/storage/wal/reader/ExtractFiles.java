@@ -10,6 +10,7 @@ import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.NoSpaceException;
+import dev.pawl.storage.disk.Scrubber;
 import dev.pawl.storage.wal.segments.SegmentFormat;
 import dev.pawl.storage.wal.segments.WalDirectory;
 import java.io.IOException;
@@ -93,10 +94,25 @@ public final class ExtractFiles {
     return sizeBytes.get();
   }
 
-  /** Returns no section if the file does not exist. */
+  /** Charges {@code scrubber} for a read of the file, if that is listed. */
+  void scrubFile(long id, Scrubber scrubber) throws IOException {
+    ExtractFile file = filesById.get(id);
+    try {
+      if (file != null) {
+        scrubber.readBytes(getPath(id, file.writeMillis), 0, (int) file.sizeBytes);
+      }
+    } catch (DamagedDataException _) {
+      // The file may have expired meanwhile, which only a read of its sections can tell.
+    }
+  }
+
+  /** Returns no section if the file is not listed. */
   List<ExtractSection> readSections(long id) throws IOException {
     ExtractFile file = filesById.get(id);
     WireReader reader = file == null ? null : readContent(getPath(id, file.writeMillis), id);
+    if (file != null && reader == null && filesById.containsKey(id)) {
+      throw new DamagedDataException(getPath(id, file.writeMillis) + " is missing");
+    }
     List<ExtractSection> sections = new ArrayList<>();
     while (reader != null && reader.hasRemaining()) {
       sections.add(ExtractSection.decode(reader));

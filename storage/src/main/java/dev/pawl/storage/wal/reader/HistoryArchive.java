@@ -101,6 +101,14 @@ public final class HistoryArchive {
       long sizeBytes) {
     static final long NO_SEGMENT = -1;
 
+    /**
+     * Returns a segment no later than that of {@code startIndex}, the first entry of a part of the
+     * WAL, or {@link #NO_SEGMENT}. {@code olderFile} ends before that entry.
+     */
+    static long getPartSegment(long startIndex, @Nullable ChunkFile olderFile) {
+      return olderFile != null ? olderFile.successorSegment : startIndex == 1 ? 0 : NO_SEGMENT;
+    }
+
     boolean isExtractable() {
       return !isExtract && successorSegment != NO_SEGMENT;
     }
@@ -232,7 +240,7 @@ public final class HistoryArchive {
   }
 
   public long getDamageCount() {
-    return context.damageCounter().getCount();
+    return context.damageCounter().getCount() + extracts.getLossCount();
   }
 
   public boolean hasSpace() {
@@ -256,6 +264,27 @@ public final class HistoryArchive {
 
   long getSegmentMillis(long segmentNumber) {
     return segments.findWriteMillis(segmentNumber, context.clock().getEpochMillis());
+  }
+
+  /**
+   * Returns the newest entry within a range of the WAL at which a chain of files starts, or 0. That
+   * chain replaces all older entries of the WAL, which were deleted before it was copied.
+   */
+  synchronized long findChainSuccessorInRange(GroupIndex group) {
+    LogState state = group.getState();
+    Key first = new Key(group.getGroupId(), state.getGeneration(), 0, 0);
+    return filesByKey
+        .subMap(first, true, first.withSuccessor(Long.MAX_VALUE, 0), true)
+        .descendingMap()
+        .values()
+        .stream()
+        .filter(file -> file.successorSegment() > 0)
+        .map(ChunkFile::key)
+        .filter(key -> state.hasEntry(key.successorIndex(), key.successorTerm()))
+        .mapToLong(Key::successorIndex)
+        .filter(index -> state.hasOrdinal(index - 1))
+        .findFirst()
+        .orElse(0);
   }
 
   /**

@@ -19,9 +19,16 @@ import org.jspecify.annotations.Nullable;
  * Finds a group's entries in the WAL, or else in the {@link HistoryArchive}, on a reader thread.
  */
 public final class HistoryCursor {
+  /** The largest difference between the clocks of two nodes that trust each other. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
+
+  /** Stands for an owner whose extracts do not count. */
+  private static final int NO_OWNER = -1;
+
   private final GroupIndex group;
   private final EntryCursor walCursor;
   private final HistoryArchive archive;
+  private final HistoryExtracts extracts;
   private final Segments segments;
 
   /** From this index on, the WAL has no gap. */
@@ -43,7 +50,18 @@ public final class HistoryCursor {
   /** The time from which the last entry that was found expires. */
   private long writeMillis;
 
-  HistoryCursor(GroupIndex group, RecordReader reader, HistoryArchive archive, Segments segments) {
+  /** It may remove old entries from {@code group}, which must be a copy for this read alone. */
+  HistoryCursor(
+      GroupIndex group,
+      RecordReader reader,
+      HistoryArchive archive,
+      HistoryExtracts extracts,
+      Segments segments) {
+    long chainSuccessorIndex = archive.findChainSuccessorInRange(group);
+    if (chainSuccessorIndex > 0) {
+      group.getState().removeEntriesBefore(chainSuccessorIndex);
+    }
+    this.extracts = extracts;
     this.segments = segments;
     this.group = group;
     this.archive = archive;
@@ -197,10 +215,9 @@ public final class HistoryCursor {
   }
 
   /** See {@link dev.pawl.storage.GroupLog#findHistoryStarts}. */
-  public IntToLongFunction findStartMillisByOwner(
-      HistoryExtracts extracts, ToLongFunction<LogEntry> getProposalMillis) throws IOException {
-    long lastIndex = group.getState().getLastIndex();
-    long firstIndex = lastIndex + 1;
+  public IntToLongFunction findStartMillisByOwner(ToLongFunction<LogEntry> getProposalMillis)
+      throws IOException {
+    long firstIndex = group.getState().getLastIndex() + 1;
     // A file may outlast the segments of later entries, so each part is checked, newest first.
     while (firstIndex > getNewestGapSuccessorIndex()) {
       HistoryArchive.ChunkFile file = getFiles().findFile(firstIndex - 1);
@@ -209,31 +226,59 @@ public final class HistoryCursor {
       }
       firstIndex = file != null ? file.firstIndex() : getWalPartStartIndex(firstIndex - 1);
       if (file == null && isDeletedFromWal(firstIndex)) {
-        return findStartMillisOfDeletedPart(extracts);
+        IntToLongFunction starts = findStartMillisOfDeletedPart(firstIndex, getProposalMillis);
+        return ownerId -> starts.applyAsLong(extracts.mayHaveDamage(ownerId) ? NO_OWNER : ownerId);
       }
     }
     if (firstIndex == 1) {
       return _ -> 0;
     }
-    for (long index = firstIndex; index <= lastIndex; index++) {
-      LogEntry entry = find(index);
-      long startMillis = entry == null ? Long.MAX_VALUE : getProposalMillis.applyAsLong(entry);
-      if (startMillis != Long.MAX_VALUE) {
-        return _ -> startMillis;
-      } else if (entry == null || entry.isCommand()) {
-        break;
-      }
-    }
-    long nowMillis = extracts.getNowMillis();
-    return _ -> nowMillis;
+    long firstMillis = findFirstProposalMillis(firstIndex, getProposalMillis);
+    long startMillis = firstMillis == Long.MAX_VALUE ? extracts.getNowMillis() : firstMillis + 1;
+    return _ -> startMillis;
   }
 
-  private IntToLongFunction findStartMillisOfDeletedPart(HistoryExtracts extracts) {
+  /** Returns the time of the first command from {@code firstIndex} on, or the maximum. */
+  private long findFirstProposalMillis(long firstIndex, ToLongFunction<LogEntry> getProposalMillis)
+      throws IOException {
+    for (long index = firstIndex; index <= group.getState().getLastIndex(); index++) {
+      LogEntry entry = find(index);
+      long proposalMillis = entry == null ? Long.MAX_VALUE : getProposalMillis.applyAsLong(entry);
+      if (proposalMillis != Long.MAX_VALUE || entry == null || entry.isCommand()) {
+        return proposalMillis;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns, for each owner, a time after those of its lost entries in the part of the WAL that had
+   * {@code deletedIndex}, and before it. An entry has its leader's time and a segment has this
+   * node's, so the time of a segment counts only with the skew, and only if the first retained
+   * command shows no larger one.
+   */
+  IntToLongFunction findStartMillisOfDeletedPart(
+      long deletedIndex, ToLongFunction<LogEntry> getProposalMillis) throws IOException {
+    long firstMillis =
+        findFirstProposalMillis(findFirstIndexAfterDeleted(deletedIndex), getProposalMillis);
+    boolean hasCommand = firstMillis != Long.MAX_VALUE;
+    boolean isClockBehind = hasCommand && firstMillis > writeMillis + MAX_CLOCK_SKEW_MILLIS;
+    long maxStartMillis = hasCommand ? firstMillis + 1 : Long.MAX_VALUE;
     long walStartMillis = extracts.getWalStartMillis();
+    HistoryExtracts.Coverage coverage = extracts.getCoverage();
+    // A later range may have started at any time of the chain.
+    boolean hasOneRange = lastRangeStartIndex == 1;
     return ownerId -> {
-      // A later range may have started at any time of the chain.
-      HistoryExtracts.Chain chain = lastRangeStartIndex == 1 ? extracts.findChain(ownerId) : null;
-      return chain == null ? walStartMillis : Math.min(walStartMillis, chain.startMillis());
+      boolean usesChain = hasOneRange && ownerId != NO_OWNER;
+      if (usesChain && coverage.getStartNumber(ownerId) == 0) {
+        return 0;
+      }
+      HistoryExtracts.Chain chain = usesChain ? coverage.chainsByOwnerId().get(ownerId) : null;
+      long fileMillis =
+          chain == null ? walStartMillis : Math.min(walStartMillis, chain.startMillis());
+      return isClockBehind
+          ? maxStartMillis
+          : Math.min(maxStartMillis, fileMillis + MAX_CLOCK_SKEW_MILLIS);
     };
   }
 
@@ -263,15 +308,18 @@ public final class HistoryCursor {
   }
 
   /** See {@link dev.pawl.storage.GroupLog#findHistoryGap}. */
-  public @Nullable HistoryGap findNewestGap() throws IOException {
+  public @Nullable HistoryGap findNewestGap(boolean includesUncopied) throws IOException {
     long lastIndex = group.getState().getLastIndex();
     long firstIndex = getNewestGapSuccessorIndex();
     if (lastIndex > 0 && firstIndex > lastIndex) {
       return new HistoryGap(firstIndex, 0);
     }
-    HistoryGap damage = archive.getDamageCount() == 0 ? null : findNewestDamage(firstIndex);
-    if (damage != null || firstIndex == 1) {
-      return damage;
+    HistoryGap gap = archive.getDamageCount() == 0 ? null : findNewestDamage(firstIndex);
+    if (gap == null) {
+      gap = findNewestLostPart(firstIndex, includesUncopied);
+    }
+    if (gap != null || firstIndex == 1) {
+      return gap;
     }
     HistoryArchive.ChunkFile oldestFile = findFile(firstIndex);
     if (oldestFile != null && oldestFile.isExtract()) {
@@ -279,13 +327,48 @@ public final class HistoryCursor {
     }
     try {
       LogEntry first = find(firstIndex);
-      return first == null
-          ? null
-          : new HistoryGap(
-              firstIndex, first.term(), group.getState().getSnapshotTermBefore(firstIndex));
+      if (first == null) {
+        return findNewestLostPart(firstIndex, includesUncopied);
+      }
+      return new HistoryGap(
+          firstIndex,
+          first.term(),
+          group.getState().getSnapshotTermBefore(firstIndex),
+          oldestFile == null && walCursor.find(firstIndex) != null
+              ? walCursor.getSegmentNumber()
+              : 0);
     } catch (DamagedDataException _) {
       return findNewestDamage(firstIndex);
     }
+  }
+
+  /**
+   * Finds deleted entries of the WAL that no chain of files can precede, or whose extracts are
+   * damaged. The gap includes them, so a copy starts a new chain at the first retained entry.
+   */
+  private @Nullable HistoryGap findNewestLostPart(long firstIndex, boolean includesUncopied)
+      throws IOException {
+    long index = group.getState().getLastIndex() + 1;
+    while (index > firstIndex) {
+      HistoryArchive.ChunkFile file = findFile(index - 1);
+      index = file != null ? file.firstIndex() : getWalPartStartIndex(index - 1);
+      long partSegment = HistoryArchive.ChunkFile.getPartSegment(index, findFile(index - 1));
+      boolean isUncopied = includesUncopied && index == firstIndex && index > 1;
+      if (file == null
+          && (isUncopied || extracts.hasLossFrom(partSegment))
+          && isDeletedFromWal(index)) {
+        long segment = segments.getFirstNumber();
+        long successorIndex = findFirstIndexAfterDeleted(index);
+        HistoryArchive.ChunkFile newerFile = findFile(successorIndex);
+        if (newerFile != null) {
+          return new HistoryGap(successorIndex, newerFile.firstTerm(), 0, segment);
+        }
+        return group.getState().hasOrdinal(successorIndex)
+            ? new HistoryGap(successorIndex, group.getState().getTerm(successorIndex), 0, segment)
+            : new HistoryGap(successorIndex, 0);
+      }
+    }
+    return null;
   }
 
   /** Reads only where damage is known, and a logarithmic number of entries elsewhere. */
@@ -303,7 +386,10 @@ public final class HistoryCursor {
       }
       try {
         if (find(index) == null) {
-          return null;
+          // Copied files may precede the deleted entries.
+          long startIndex = getWalPartStartIndex(index);
+          candidate = new HistoryGap(startIndex, group.getState().getTerm(startIndex));
+          continue;
         }
       } catch (DamagedDataException _) {
         return candidate;
@@ -341,8 +427,12 @@ public final class HistoryCursor {
   public long findSuccessorSegment(HistoryGap gap) throws IOException {
     long index = gap.successorIndex();
     HistoryArchive.ChunkFile replaced = findFile(index - 1);
-    if (index != getNewestGapSuccessorIndex()
-        && (replaced == null || replaced.key().successorIndex() != index)) {
+    boolean replacesFile = replaced != null && replaced.key().successorIndex() == index;
+    if (gap.successorSegment() > 0) {
+      return gap.successorSegment();
+    } else if (replaced != null && replacesFile && replaced.successorSegment() > 0) {
+      return replaced.successorSegment();
+    } else if (index != getNewestGapSuccessorIndex() && !replacesFile) {
       return HistoryArchive.ChunkFile.NO_SEGMENT;
     }
     try {

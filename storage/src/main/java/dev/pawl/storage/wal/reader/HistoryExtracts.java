@@ -1,11 +1,17 @@
 package dev.pawl.storage.wal.reader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.time.Clock;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.HistorySplitter;
 import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.disk.DamageCounter;
+import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.Scrubber;
+import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.wal.reader.ExtractFiles.ExtractFile;
 import dev.pawl.storage.wal.segments.BackdateMarkers;
 import dev.pawl.storage.wal.segments.OwnerUsage;
@@ -14,11 +20,16 @@ import dev.pawl.storage.wal.segments.Segments;
 import dev.pawl.storage.wal.segments.WalDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -32,8 +43,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An owner's sections form a {@link Chain}, newest first. It has <i>all</i> of the owner's
  * entries from its oldest section up to the first segment, so the owner loses it when a segment is
- * deleted that may have entries of it which were not extracted. A reader stops at the first missing
- * section, so any file may be deleted at any time. Only the reclaimer changes this object.
+ * deleted that may have entries of it which were not extracted. Each such loss is in the {@link
+ * Coverage} before a file changes, so any other missing section is damage. Only the reclaimer
+ * changes the files.
  *
  * <pre>
  * manifest  first segment that is not extracted | start segment | count | for each: owner | its
@@ -84,6 +96,13 @@ public final class HistoryExtracts {
   private final Path manifestPath;
   private final long budgetBytes;
   private final Clock clock;
+  private final DamageCounter damageCounter;
+  private final Set<Long> damagedFileIds = ConcurrentHashMap.newKeySet();
+
+  /** The newest segment whose extracts were lost by damage, which peers may still have, or -1. */
+  private final AtomicLong lostNumber = new AtomicLong(-1);
+
+  private final AtomicLong lossCount = new AtomicLong();
   private volatile Coverage coverage = new Coverage(Map.of(), 0, Map.of());
 
   /** The segment up to which the chains reach. */
@@ -101,8 +120,9 @@ public final class HistoryExtracts {
       OwnerUsage usage,
       long walId,
       long historyBytes,
-      Clock clock) {
-    this.clock = clock;
+      StorageContext context) {
+    clock = context.clock();
+    damageCounter = context.damageCounter();
     this.directory = directory;
     this.segments = segments;
     this.backdateMarkers = backdateMarkers;
@@ -131,8 +151,10 @@ public final class HistoryExtracts {
           chains.put(reader.readCount(), new Chain(reader.readVarint(), reader.readLong()));
         }
       }
-    } catch (IOException damage) {
-      LOGGER.warn("Discarding the extracts of history: {}", damage.getMessage());
+    } catch (DamagedDataException damage) {
+      damageCounter.record(damage, "The extracts of history are discarded, and copied from peers");
+    } catch (IOException error) {
+      LOGGER.warn("Discarding the extracts of history: {}", error.getMessage());
     }
     boolean isCurrent =
         endNumber >= segments.getFirstNumber() && endNumber <= segments.getActiveNumber();
@@ -145,6 +167,9 @@ public final class HistoryExtracts {
       directory.files().delete(manifestPath);
       directory.sync();
       hasManifest = false;
+    }
+    if (!isCurrent && !files.getFiles().isEmpty()) {
+      recordLoss(segments.getFirstNumber() - 1);
     }
     endNumber = isCurrent ? endNumber : 0;
     deleteFiles(file -> file.getSegmentNumber() >= endNumber);
@@ -201,9 +226,24 @@ public final class HistoryExtracts {
     return writeMillis;
   }
 
-  /** The result covers all segments that were removed before the call. */
-  @Nullable Chain findChain(int ownerId) {
-    return coverage.chainsByOwnerId.get(ownerId);
+  /** Returns a number that rises whenever {@link #hasLossFrom} may have changed. */
+  long getLossCount() {
+    return lossCount.get();
+  }
+
+  /** Returns whether damage has cost extracts of segment {@code number} or a later one. */
+  boolean hasLossFrom(long number) {
+    return lostNumber.get() >= Math.max(0, number);
+  }
+
+  /** Returns whether a damaged file may be in that owner's chain. */
+  boolean mayHaveDamage(int ownerId) {
+    return hasLossFrom(coverage.getStartNumber(ownerId));
+  }
+
+  private void recordLoss(long number) {
+    lostNumber.accumulateAndGet(number, Math::max);
+    lossCount.incrementAndGet();
   }
 
   /** The result covers all segments that were removed before the call. */
@@ -259,10 +299,51 @@ public final class HistoryExtracts {
   }
 
   @Nullable ExtractSection findSection(long fileId, int ownerId) throws IOException {
-    return files.readSections(fileId).stream()
+    return readSections(fileId, List.of(ownerId)).stream()
         .filter(section -> section.ownerId() == ownerId)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Counts and throws damage, which includes a lost section of one of {@code linkedOwnerIds}. */
+  private List<ExtractSection> readSections(long fileId, Collection<Integer> linkedOwnerIds)
+      throws IOException {
+    long number = SegmentFormat.getSegmentNumber(fileId);
+    try {
+      List<ExtractSection> sections = files.readSections(fileId);
+      Set<Integer> ownerIds =
+          sections.stream().map(ExtractSection::ownerId).collect(Collectors.toSet());
+      Coverage current = coverage;
+      if (linkedOwnerIds.stream()
+          .anyMatch(id -> !ownerIds.contains(id) && current.getStartNumber(id) <= number)) {
+        throw new DamagedDataException(
+            directory.path().resolve(fileId + "-*.extract") + " is missing or incomplete");
+      }
+      return sections;
+    } catch (DamagedDataException damage) {
+      if (damagedFileIds.add(fileId)) {
+        recordLoss(number);
+        damageCounter.record(damage, "An extract of history is damaged; it is copied from peers");
+      }
+      throw damage;
+    }
+  }
+
+  /** The scrubber's pass, which follows all chains. */
+  public void verifyFiles(Scrubber scrubber) throws IOException {
+    TreeMap<Long, List<Integer>> ownerIdsByFileId = new TreeMap<>();
+    BiConsumer<Integer, Long> addLink =
+        (ownerId, fileId) ->
+            ownerIdsByFileId.computeIfAbsent(fileId, _ -> new ArrayList<>()).add(ownerId);
+    coverage.chainsByOwnerId.forEach((ownerId, chain) -> addLink.accept(ownerId, chain.lastFileId));
+    while (ownerIdsByFileId.higherKey(ExtractSection.NO_FILE) != null && scrubber.isRunning()) {
+      long fileId = ownerIdsByFileId.lastKey();
+      List<Integer> ownerIds = requireNonNull(ownerIdsByFileId.remove(fileId));
+      files.scrubFile(fileId, scrubber);
+      for (ExtractSection section : readIntactSections(fileId, ownerIds)) {
+        addLink.accept(section.ownerId(), section.previousFileId());
+      }
+    }
   }
 
   /**
@@ -321,6 +402,9 @@ public final class HistoryExtracts {
               .tryExtractSegment(directory, number);
     } catch (IOException | MalformedDataException error) {
       LOGGER.warn("Cannot extract history from segment {}: {}", number, error.toString());
+      if (error instanceof DamagedDataException) {
+        recordLoss(number);
+      }
       return false;
     }
   }
@@ -347,14 +431,14 @@ public final class HistoryExtracts {
       if (isStopped.getAsBoolean()) {
         return;
       }
-      chargeSections(file, readIntactSections(file.id()), bytesByOwnerId, 1);
+      chargeSections(file, readIntactSections(file.id(), List.of()), bytesByOwnerId, 1);
     }
     long keptBytes = getKeptBytes(bytesByOwnerId.size());
     for (ExtractFile file : files.getFiles()) {
       if (files.getSizeBytes() <= getCompactedBytes() || isStopped.getAsBoolean()) {
         return;
       }
-      List<ExtractSection> sections = readIntactSections(file.id());
+      List<ExtractSection> sections = readIntactSections(file.id(), List.of());
       Set<Integer> droppedIds =
           sections.stream()
               .map(ExtractSection::ownerId)
@@ -413,9 +497,11 @@ public final class HistoryExtracts {
   }
 
   /** Only replays depend on an extract, so one that cannot be read must not stop the node. */
-  List<ExtractSection> readIntactSections(long fileId) {
+  List<ExtractSection> readIntactSections(long fileId, Collection<Integer> linkedOwnerIds) {
     try {
-      return files.readSections(fileId);
+      return readSections(fileId, linkedOwnerIds);
+    } catch (DamagedDataException _) {
+      return List.of(); // The read has counted the damage.
     } catch (IOException error) {
       LOGGER.warn("Cannot read an extract of history: {}", error.toString());
       return List.of();
@@ -430,7 +516,7 @@ public final class HistoryExtracts {
     }
   }
 
-  /** If it does not fit, the old one becomes outdated when the next segment is deleted. */
+  /** If it does not fit, the old one is deleted, since that may claim deleted sections. */
   private void writeManifest() throws IOException {
     WireWriter writer = new WireWriter().writeVarint(endNumber).writeVarint(coverage.startNumber);
     writer.writeVarint(coverage.startNumbersByOwnerId.size());
@@ -440,7 +526,10 @@ public final class HistoryExtracts {
         (ownerId, chain) ->
             writer.writeVarint(ownerId).writeVarint(chain.lastFileId).writeLong(chain.startMillis));
     directory.sync();
-    hasManifest |= files.tryWriteContent(manifestPath, ExtractSection.NO_FILE, writer);
+    hasManifest = files.tryWriteContent(manifestPath, ExtractSection.NO_FILE, writer);
+    if (!hasManifest) {
+      directory.files().delete(manifestPath);
+    }
     directory.sync();
   }
 }

@@ -103,13 +103,25 @@ public final class WalReaders implements AutoCloseable {
         historyThreads,
         () -> {
           try (RecordReader reader = new RecordReader(directory, segments, walId, null)) {
-            EntrySource source = openSource(group, reader, visitor, fromIndex);
+            HistoryCursor cursor = new HistoryCursor(group, reader, archive, extracts, segments);
+            boolean isAscending = visitor.getNextIndex(fromIndex) > fromIndex;
+            ExtractCursor ownerCursor =
+                visitor.getOwnerId() == GroupLog.HistoryVisitor.ALL_OWNERS
+                    ? null
+                    : new ExtractCursor(group, cursor, extracts, visitor.getOwnerId(), isAscending);
+            EntrySource source = ownerCursor == null ? cursor::find : ownerCursor::findNext;
             LogEntry entry = source.findEntry(fromIndex);
             while (entry != null && visitor.visit(entry)) {
               if (closed) {
                 return;
               }
               entry = source.findEntry(visitor.getNextIndex(entry.index()));
+            }
+            if (entry == null) {
+              visitor.onHistoryEnd(
+                  ownerCursor == null || isAscending
+                      ? Long.MAX_VALUE
+                      : ownerCursor.findStartMillis(visitor::getProposalMillis));
             }
           } catch (IOException error) {
             visitor.onDamage(String.valueOf(error.getMessage()));
@@ -120,16 +132,6 @@ public final class WalReaders implements AutoCloseable {
         });
   }
 
-  private EntrySource openSource(
-      GroupIndex group, RecordReader reader, GroupLog.HistoryVisitor visitor, long fromIndex) {
-    HistoryCursor cursor = new HistoryCursor(group, reader, archive, segments);
-    if (visitor.getOwnerId() == GroupLog.HistoryVisitor.ALL_OWNERS) {
-      return cursor::find;
-    }
-    boolean isAscending = visitor.getNextIndex(fromIndex) > fromIndex;
-    return new ExtractCursor(group, cursor, extracts, visitor.getOwnerId(), isAscending)::findNext;
-  }
-
   /** Passes {@code fallback} if the history is damaged, which a replay of it reports. */
   public <T> void queryHistory(
       GroupIndex group, HistoryQuery<T> query, T fallback, Consumer<T> callback) {
@@ -138,7 +140,7 @@ public final class WalReaders implements AutoCloseable {
         () -> {
           T result;
           try (RecordReader reader = new RecordReader(directory, segments, walId, null)) {
-            result = query.readFrom(new HistoryCursor(group, reader, archive, segments));
+            result = query.readFrom(new HistoryCursor(group, reader, archive, extracts, segments));
           } catch (IOException _) {
             result = fallback;
           }

@@ -272,6 +272,13 @@ public final class LogState {
     return true;
   }
 
+  /** Makes a reader's copy start at {@code index}, which must have an ordinal. */
+  public void removeEntriesBefore(long index) {
+    runs.subList(0, findRun(index)).clear();
+    Run first = runs.getFirst();
+    runs.set(0, new Run(index, first.term, first.getOrdinal(index)));
+  }
+
   private void removeRunsFrom(long index) {
     while (!runs.isEmpty() && runs.getLast().firstIndex >= index) {
       runs.removeLast();

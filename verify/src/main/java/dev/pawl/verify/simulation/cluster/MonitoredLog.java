@@ -106,8 +106,8 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend, Runnable onOverBu
   }
 
   @Override
-  public void findHistoryGap(Consumer<@Nullable HistoryGap> callback) {
-    log.findHistoryGap(callback);
+  public void findHistoryGap(boolean includesUncopied, Consumer<@Nullable HistoryGap> callback) {
+    log.findHistoryGap(includesUncopied, callback);
   }
 
   @Override
@@ -127,6 +127,11 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend, Runnable onOverBu
       ToLongFunction<LogEntry> getProposalMillis,
       Consumer<@Nullable HistoryChunk> callback) {
     log.exportHistory(gap, maxBytes, getProposalMillis, callback);
+  }
+
+  @Override
+  public HistoryChunk mergeExtracts(HistoryChunk first, HistoryChunk second) {
+    return log.mergeExtracts(first, second);
   }
 
   @Override
