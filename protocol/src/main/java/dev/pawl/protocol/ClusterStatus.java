@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param processes one for each node that has answered
  * @param historyCopyCount the replicas that may still lack history that their peers have
  * @param overrideDelayMillis the time until the last override takes effect on all nodes, or 0
+ * @param hasLostCode whether a module is known to have lost its code with every node that had it
  */
 public record ClusterStatus(
     long clusterId,
@@ -31,7 +32,8 @@ public record ClusterStatus(
     int coldReplicaCount,
     List<NodeStatus.ProcessSample> processes,
     int historyCopyCount,
-    long overrideDelayMillis) {
+    long overrideDelayMillis,
+    boolean hasLostCode) {
 
   /** Returns whether a rolling restart may continue. */
   public boolean isEveryReplicaVoting() {

@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  * @param isTimeProvisional see {@link Clock#isProvisional}
  * @param overrideDelayMillis for how much longer an override waits for restart markers to expire
  * @param oldClients the first few connected clients that the latest cluster version refuses
+ * @param recentSenderIds the peers whose replicas have sent it a frame within {@link
+ *     #RECENT_FRAME_MILLIS}. A node before release 0.4.0 lists none.
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -92,8 +94,10 @@ public record NodeStatus(
     boolean isTimeProvisional,
     long overrideDelayMillis,
     @Nullable BlobStatus blobs,
-    List<String> oldClients) {
+    List<String> oldClients,
+    List<Integer> recentSenderIds) {
   public static final long NO_CLUSTER = 0;
+  public static final long RECENT_FRAME_MILLIS = 1_000;
 
   public ProcessSample toProcessSample() {
     return new ProcessSample(spec.id(), bootId, monotonicMillis);

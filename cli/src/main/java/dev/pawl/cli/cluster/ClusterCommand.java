@@ -1,5 +1,6 @@
 package dev.pawl.cli.cluster;
 
+import picocli.CommandLine.ExitCode;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.PawlClient;
@@ -34,17 +35,20 @@ import picocli.CommandLine.Spec;
     description = "Creates, inspects and stops clusters.",
     subcommands = {ClusterUpCommand.class, ClusterInitCommand.class})
 public final class ClusterCommand {
+  /** Differs from that of a timeout, since a rolling restart may go on. */
+  private static final int LOST_CODE_EXIT_STATUS = 3;
+
   @Spec private @Nullable CommandSpec command;
 
   @Command(name = "status", description = "Shows each node, and why the cluster is not healthy.")
-  void showStatus(
+  int showStatus(
       @Mixin ClusterOptions cluster,
       @Option(
               names = "--wait",
               paramLabel = "DURATION",
               converter = DurationConverter.class,
               description =
-                  "First waits this long, such as 5m, for every replica to be normal and to have copied its history.")
+                  "First waits this long, such as 5m, for every replica to be normal and to have copied its history. Exits with 3 if a module's code is lost.")
           @Nullable Duration waitTime,
       @Option(
               names = "--timeout",
@@ -77,6 +81,14 @@ public final class ClusterCommand {
         held.forEach(stream -> getOut().printf("  %s/%s%n", stream.tenant(), stream.name()));
       }
     }
+    if (waitTime != null && status.hasLostCode()) {
+      requireNonNull(command)
+          .commandLine()
+          .getErr()
+          .println("error: every replica has caught up, but the code of a module is lost");
+      return LOST_CODE_EXIT_STATUS;
+    }
+    return ExitCode.OK;
   }
 
   @Command(name = "down", description = "Stops a local cluster's nodes, and keeps their data.")

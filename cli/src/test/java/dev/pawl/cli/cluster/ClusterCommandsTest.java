@@ -164,6 +164,28 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void waitFailsWhileTheCodeOfAModuleIsLost() throws IOException {
+    runPawl("cluster up --data-dir DIR --nodes 1 --partitions 1" + SMALL_NODES);
+    Path script = Files.writeString(directory.resolve("m.js"), "export function onMessage() {}");
+    runPawl("tenant create acme --data-dir DIR");
+    runPawl("module deploy acme/s/m " + script + " --data-dir DIR");
+    LocalCluster cluster = LocalCluster.open(directory);
+    cluster.stopAll();
+    try (Stream<Path> blobs = Files.list(directory.resolve("node-1/data/blobs"))) {
+      for (Path blob : blobs.toList()) {
+        Files.delete(blob);
+      }
+    }
+    cluster.startAll();
+
+    assertFails("cluster status --wait 2m --data-dir DIR", 3, "code of a module");
+
+    runPawl("module deploy acme/s/m " + script + " --data-dir DIR");
+    waitForStatus("is healthy");
+    runPawl("cluster status --wait 2m --data-dir DIR");
+  }
+
+  @Test
   void soleNodeWithDamagedDataIsNotReplacedByAnEmptyCluster() throws IOException {
     runPawl("cluster up --data-dir DIR --nodes 1 --partitions 2" + SMALL_NODES);
     LocalCluster cluster = LocalCluster.open(directory);

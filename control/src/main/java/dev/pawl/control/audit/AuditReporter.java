@@ -1,5 +1,6 @@
 package dev.pawl.control.audit;
 
+import dev.pawl.storage.Storage;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.CatalogRequest.RecordChange;
@@ -26,9 +27,30 @@ public final class AuditReporter {
   private final Timers timers;
   private final Set<RecordChange> pendingReports = new LinkedHashSet<>();
 
-  public AuditReporter(CatalogCopy catalogCopy, Timers timers) {
+  private final StoredReports storedReports;
+
+  public AuditReporter(CatalogCopy catalogCopy, Timers timers, Storage storage) {
     this.catalogCopy = catalogCopy;
     this.timers = timers;
+    storedReports = new StoredReports(storage);
+  }
+
+  /** Repeats the reports that an earlier process has stored. */
+  public void start() {
+    storedReports.listReports().forEach(this::addPending);
+  }
+
+  /**
+   * Stores a report until the catalog has it, for a change that cannot wait for the catalog's
+   * leader. The report needs a change id, since it may be repeated after any time.
+   */
+  public void storeChange(RecordChange report, Runnable onDurable) {
+    storedReports.addReport(
+        report,
+        () -> {
+          onDurable.run();
+          reportChange(report, () -> storedReports.removeReport(report), _ -> {});
+        });
   }
 
   /** The callbacks get the outcome of the first attempt. */
@@ -63,6 +85,7 @@ public final class AuditReporter {
         report,
         _ -> {
           pendingReports.remove(report);
+          storedReports.removeReport(report);
           if (!pendingReports.isEmpty()) {
             repeatOldest();
           }

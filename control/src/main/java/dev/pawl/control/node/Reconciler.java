@@ -144,6 +144,10 @@ public final class Reconciler {
     return host.getGroupIds().stream().map(host::getStatus).toList();
   }
 
+  public boolean hasSentFrameWithin(int peerId, long durationMillis) {
+    return host.hasSentFrameWithin(peerId, durationMillis);
+  }
+
   /** See {@link ReplicaHost#prepareStop}. */
   public boolean prepareStop() {
     return host.prepareStop();

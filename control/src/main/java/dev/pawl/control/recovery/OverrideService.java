@@ -1,5 +1,6 @@
 package dev.pawl.control.recovery;
 
+import java.util.function.Consumer;
 import dev.pawl.control.bootstrap.ClusterBootstrap;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.node.CatalogCopy;
@@ -43,9 +44,6 @@ import org.slf4j.LoggerFactory;
 public final class OverrideService {
   private static final Logger LOG = LoggerFactory.getLogger(OverrideService.class);
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
-
-  /** A node that has sent a frame within this time is running, even if it does not answer. */
-  private static final long MIN_SILENCE_MILLIS = 1_000;
 
   /** Overrides in quick succession wait for the clock, so that epochs do not run ahead of it. */
   private static final long MAX_CLOCK_WAIT_SECONDS = 5;
@@ -102,28 +100,51 @@ public final class OverrideService {
         throw new PawlException(ErrorCode.NOT_FOUND, "node " + namedId + " is not in the cluster");
       }
     }
-    Runnable pollNodes =
-        () ->
-            peers.callAll(
-                memberIds,
-                new GetNodeStatus(),
-                CALL_TIMEOUT_MILLIS,
-                statuses -> sendOverride(responder, request, statuses));
-    if (listRecentSenders(request).isEmpty()) {
-      pollNodes.run();
+    pollNodes(
+        memberIds,
+        statuses -> {
+          if (listSilentSenders(request, statuses.keySet(), statuses.values()).isEmpty()) {
+            sendOverride(responder, request, statuses);
+          } else {
+            // The last frames of a node that has just stopped must not cause a refusal.
+            timers.schedule(
+                NodeStatus.RECENT_FRAME_MILLIS * 3 / 2,
+                () -> pollNodes(memberIds, later -> sendUnlessRunning(responder, request, statuses, later)));
+          }
+        });
+  }
+
+  /** The override covers only the processes of {@code statuses}, which ran when it arrived. */
+  private void sendUnlessRunning(
+      Responder responder,
+      ProceedWithout request,
+      Map<Integer, NodeStatus> statuses,
+      Map<Integer, NodeStatus> laterStatuses) {
+    List<Integer> senderIds = listSilentSenders(request, statuses.keySet(), laterStatuses.values());
+    if (senderIds.isEmpty()) {
+      sendOverride(responder, request, statuses);
     } else {
-      // The last frames of a node that has just stopped must not cause a refusal.
-      timers.schedule(MIN_SILENCE_MILLIS * 3 / 2, pollNodes);
+      responder.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          "nodes %s do not answer node %d, but still send to it or to its peers; check their certificates and the network, or stop them and run the command again"
+              .formatted(senderIds, nodeId));
     }
   }
 
-  /** A node's next frame ends its exclusion, which is all that a plain override does. */
-  private List<Integer> listRecentSenders(ProceedWithout request) {
-    return request.acceptsDataLoss()
-        ? List.of()
-        : request.nodeIds().stream()
-            .filter(id -> catalogHost.hasSentFrameWithin(id, MIN_SILENCE_MILLIS))
-            .toList();
+  private void pollNodes(List<Integer> nodeIds, Consumer<Map<Integer, NodeStatus>> onDone) {
+    peers.callAll(nodeIds, new GetNodeStatus(), CALL_TIMEOUT_MILLIS, onDone);
+  }
+
+  /**
+   * Returns the named nodes that do not answer, but still send to some node. A node's next frame
+   * ends its exclusion there, so the override would have no effect.
+   */
+  private static List<Integer> listSilentSenders(
+      ProceedWithout request, Collection<Integer> answeredIds, Collection<NodeStatus> statuses) {
+    return request.nodeIds().stream()
+        .filter(id -> !answeredIds.contains(id))
+        .filter(id -> statuses.stream().anyMatch(it -> it.recentSenderIds().contains(id)))
+        .toList();
   }
 
   /** A process that has started since the command may have lost data that it did not cover. */
@@ -192,14 +213,6 @@ public final class OverrideService {
     String refusal = new OverrideChecks(request, statuses).findRefusal(catalogCopy.getCatalog());
     if (refusal != null) {
       responder.fail(ErrorCode.INVALID_ARGUMENT, refusal);
-      return;
-    }
-    List<Integer> senderIds = listRecentSenders(request);
-    if (!senderIds.isEmpty()) {
-      responder.fail(
-          ErrorCode.INVALID_ARGUMENT,
-          "nodes %s do not answer node %d, but still send to it; check their certificates and the network, or stop them and run the command again"
-              .formatted(senderIds, nodeId));
       return;
     }
     long knownEpoch =

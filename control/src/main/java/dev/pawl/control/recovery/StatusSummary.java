@@ -35,6 +35,7 @@ public final class StatusSummary {
   private final DiskAges diskAges;
   private final List<String> problems = new ArrayList<>();
   private boolean isEveryReplicaNormal;
+  private boolean hasLostCode;
 
   private StatusSummary(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
     this.catalog = catalog;
@@ -103,7 +104,8 @@ public final class StatusSummary {
         statusesByNode.values().stream().mapToInt(NodeStatus::coldReplicaCount).sum(),
         statusesByNode.values().stream().map(NodeStatus::toProcessSample).toList(),
         statusesByNode.values().stream().mapToInt(NodeStatus::historyCopyCount).sum(),
-        summary.getOverrideDelayMillis());
+        summary.getOverrideDelayMillis(),
+ summary.hasLostCode);
   }
 
   /**
@@ -250,6 +252,7 @@ public final class StatusSummary {
           "Node %d lacks %d binaries or configurations, because its volume is full or no running node has them."
               .formatted(nodeId, blobs.missingCount()));
     }
+    hasLostCode |= !blobs.lostModules().isEmpty();
     blobs.lostModules().stream()
         .map(
             "The code of module %s was lost with every node that had it, so its messages wait. Deploy it again, with its configuration, or remove it."

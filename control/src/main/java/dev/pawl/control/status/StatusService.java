@@ -10,7 +10,6 @@ import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.NodeReplicas;
 import dev.pawl.control.node.PartitionLoops;
-import dev.pawl.control.node.Reconciler;
 import dev.pawl.control.recovery.DiskRollbackDetector;
 import dev.pawl.control.recovery.EpochFence;
 import dev.pawl.control.recovery.MembershipCheck;
@@ -51,6 +50,8 @@ public final class StatusService {
   private static final long POLL_TIMEOUT_MILLIS = 1_000;
   private static final long FORWARD_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_FORWARD_COUNT = 3;
+
+  private record LoopStatus(List<ReplicaStatus> replicas, List<Integer> recentSenderIds) {}
 
   private final NodeSpec self;
   private final IdentityStore identities;
@@ -114,11 +115,26 @@ public final class StatusService {
   }
 
   public void getNodeStatus(Responder responder) {
+    List<Integer> nodeIds = identities.findIdentity() == null ? List.of() : getNodeIds();
     loops.gather(
-        Reconciler::getReplicaStatuses,
-        statuses ->
-            replyOrFail(
-                responder, () -> createNodeStatus(NodeReplicas.collect(catalogHost, statuses))));
+        loop ->
+            new LoopStatus(
+                loop.getReplicaStatuses(),
+                nodeIds.stream()
+                    .filter(id -> loop.hasSentFrameWithin(id, NodeStatus.RECENT_FRAME_MILLIS))
+                    .toList()),
+        statuses -> replyOrFail(responder, () -> mergeStatuses(nodeIds, statuses)));
+  }
+
+  private NodeStatus mergeStatuses(List<Integer> nodeIds, List<LoopStatus> statuses) {
+    return createNodeStatus(
+        NodeReplicas.collect(catalogHost, statuses.stream().map(LoopStatus::replicas).toList()),
+        nodeIds.stream()
+            .filter(
+                id ->
+                    catalogHost.hasSentFrameWithin(id, NodeStatus.RECENT_FRAME_MILLIS)
+                        || statuses.stream().anyMatch(loop -> loop.recentSenderIds().contains(id)))
+            .toList());
   }
 
   /**
@@ -196,7 +212,7 @@ public final class StatusService {
     return transaction.getCatalog();
   }
 
-  private NodeStatus createNodeStatus(List<ReplicaStatus> replicas) {
+  private NodeStatus createNodeStatus(List<ReplicaStatus> replicas, List<Integer> recentSenderIds) {
     List<NodeStatus.Wait> waits = new ArrayList<>();
     List<NodeStatus.Wait> lossWaits = new ArrayList<>();
     long highestEpoch = overrides.getHistoryEpoch();
@@ -254,7 +270,8 @@ public final class StatusService {
         clock.isProvisional(),
         catalogHost.getOverrideDelayMillis(),
         blobStatus.get(),
-        oldClients.get());
+        oldClients.get(),
+ recentSenderIds);
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -1,5 +1,10 @@
 package dev.pawl.server.core;
 
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.pawl.control.audit.ChangeDescriber;
@@ -40,6 +45,9 @@ final class ChangeReporter {
       ChangeDescriber.PARTITION_TYPES.stream()
           .map(Class::getSimpleName)
           .collect(toUnmodifiableSet());
+
+  /** No open of a source has this epoch. A client deletes it first, to test its token's role. */
+  private static final long PERMISSION_CHECK_EPOCH = 1;
 
   private final Engine engine;
   private final Executor controlExecutor;
@@ -94,14 +102,14 @@ final class ChangeReporter {
             != partition) {
       return caller.session(); // It only empties an outbox. The key's own partition follows.
     }
-    AuditEntry.Change change =
-        description.toChange(
-            describer.findActor(caller.session().findTokenId()), AuditEntry.APPLIED);
+    AuditEntry.Actor actor = describer.findActor(caller.session().findTokenId());
     ChangeId changeId = call.changeId();
     long nonce = changeId == null ? 0 : changeId.nonce();
     return new ReplyInterceptor(
         caller.session(),
+        answer -> hasEffect(call.request(), answer),
         reply -> {
+          AuditEntry.Change change = description.toChange(actor, getResult(reply));
           long order = changeId == null ? 0 : engine.getChangeOrder(partition, nonce);
           // The client chooses the nonce, and could use it again once the partition has forgotten
           // it. The order's upper half is the history epoch, which a repeat may see changed.
@@ -121,6 +129,30 @@ final class ChangeReporter {
                           new RecordErasure(stream.id(), erasedKey, nonce, order),
                           audit));
         });
+  }
+
+  /** A success may have changed nothing, and a resubmission that traps replaces its dead letter. */
+  private static boolean hasEffect(Request<?> request, byte[] answer) {
+    if (Frames.getType(answer) == Frames.FAILURE) {
+      return request instanceof ResubmitDeadLetter
+          && Frames.decodeFailure(answer).code() == ErrorCode.CALLBACK_TRAPPED;
+    }
+    return switch (request) {
+      case DeleteSource delete -> delete.epoch() != PERMISSION_CHECK_EPOCH;
+      case RebuildInstances rebuild ->
+          Frames.decodeReply(answer, rebuild).results().stream()
+              .anyMatch(
+                  result ->
+                      !(result instanceof NotRebuilt refusal)
+                          || refusal.failure().code() == ErrorCode.OUTCOME_UNKNOWN);
+      default -> true;
+    };
+  }
+
+  private static String getResult(byte[] answer) {
+    return Frames.getType(answer) == Frames.FAILURE
+        ? Frames.decodeFailure(answer).code().name()
+        : AuditEntry.APPLIED;
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.pawl.server.core;
 
+import dev.pawl.protocol.values.ConnectorBinding;
+import java.util.concurrent.TimeUnit;
 import dev.pawl.control.audit.AuditReporter;
 import dev.pawl.control.audit.ChangeDescriber;
 import dev.pawl.control.blob.BlobStager;
@@ -221,7 +223,7 @@ final class ControlLoop implements NodeLoop {
         new RefusalNotifier(
             catalogCopy::getCatalog, this::broadcastNotice, timers, resources.executor());
     partitionLoops.setRefusalReporter(refusals::queueScope);
-    auditReporter = new AuditReporter(catalogCopy, timers);
+    auditReporter = new AuditReporter(catalogCopy, timers, resources.storage());
     nodeRequests =
         new NodeRequestRouter(
             environment,
@@ -276,6 +278,7 @@ final class ControlLoop implements NodeLoop {
     reportRoutes.start();
     reporter.scheduleReport();
     clockService.start();
+    auditReporter.start();
     diskRollbackDetector.start();
     new RecoveryWatcher(
             settings.spec().id(),
@@ -418,7 +421,7 @@ final class ControlLoop implements NodeLoop {
     peers.callAll(nodeIds, notice, HoldTimers.INTERVAL_MILLIS, _ -> {});
   }
 
-  /** Such a request may be needed to give the catalog a leader, so its answer does not wait. */
+  /** Such a request may be needed to give the catalog a leader, so its answer waits only for this node's disk. */
   private Responder auditOnSuccess(Responder responder, NodeRequest<?> request) {
     ChangeDescriber describer = new ChangeDescriber(catalogCopy.getCatalog());
     ChangeDescriber.Description description = describer.describe(request, null);
@@ -428,14 +431,14 @@ final class ControlLoop implements NodeLoop {
     ClientSession session = responder.session();
     var change =
         description.toChange(describer.findActor(session.findTokenId()), AuditEntry.APPLIED);
-    var report = new CatalogRequest.RecordChange(description.tenantId(), null, change);
+    // The repeats of a request in one minute share an entry.
+    long minute = TimeUnit.MILLISECONDS.toMinutes(environment.getClock().getEpochMillis());
+    long reportId = ConnectorBinding.hashName(minute + "/" + change);
+    var report = new CatalogRequest.RecordChange(description.tenantId(), reportId, change);
     return new Responder(
         new ReplyInterceptor(
             session,
-            reply -> {
-              session.send(reply);
-              auditReporter.reportChange(report, () -> {}, _ -> {});
-            }),
+            reply -> auditReporter.storeChange(report, () -> session.send(reply))),
         responder.requestId(),
         responder.groupId());
   }

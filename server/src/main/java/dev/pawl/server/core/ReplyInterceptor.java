@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import java.util.function.Predicate;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
@@ -7,11 +8,17 @@ import dev.pawl.protocol.frames.Frames;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The session of one call, whose REPLY frame goes to {@code onReply} instead of the client. */
-record ReplyInterceptor(ClientSession delegate, Consumer<byte[]> onReply) implements ClientSession {
+/** The session of one call, whose answer goes to {@code onReply} if it passes {@code filter}. */
+record ReplyInterceptor(ClientSession delegate, Predicate<byte[]> filter, Consumer<byte[]> onReply)
+    implements ClientSession {
+  /** Intercepts a REPLY frame, and no failure. */
+  ReplyInterceptor(ClientSession delegate, Consumer<byte[]> onReply) {
+    this(delegate, frame -> Frames.getType(frame) == Frames.REPLY, onReply);
+  }
+
   @Override
   public void send(byte[] frame) {
-    if (Frames.getType(frame) == Frames.REPLY) {
+    if (filter.test(frame)) {
       onReply.accept(frame);
     } else {
       delegate.send(frame);

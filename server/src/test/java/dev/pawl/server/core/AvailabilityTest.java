@@ -462,6 +462,19 @@ class AvailabilityTest {
         () -> cluster.callNode(commandNodeId, new ProceedWithout(3, false)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void overrideIsRefusedForANodeThatSendsOnlyToAnotherNode(boolean acceptsDataLoss) {
+    TestCluster cluster = crashNode1BesideAnExpiredCertificate();
+    cluster.cutDirection(3, 1);
+    cluster.events.runFor(5_000);
+
+    TestCluster.assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "still send to",
+        () -> cluster.callNode(1, new ProceedWithout(3, acceptsDataLoss)));
+  }
+
   @Test
   void overrideEndsTheWaitForAStoppedNodeWithAnExpiredCertificate() {
     TestCluster cluster = crashNode1BesideAnExpiredCertificate();
