@@ -31,7 +31,6 @@ exchanged, so storage, quotas and removal needed no new code. The position trave
 
 - Messages that were delivered below cluster version 4 have no receipt, so their loss at the destination goes unnoticed unless a later one is lost too.
 - A hold can be needless: the answer to a duplicate carries the destination's current position, and a trace that the operator has accepted is found again if the catalog loses that check.
-- If the catalog loses the creation of the sending stream, its marks are dropped as after a removal, and the destination may not be held.
 
 ## Cost
 

@@ -158,8 +158,8 @@ class LifecycleTest {
   @Test
   void removedStreamLeavesNoRows() {
     fixture.flush();
-    // The tenant's totals outlive the stream, in one row.
-    int rowCount = fixture.replica.rows.size() + 1;
+    // The tenant's totals and the partition's notes of removals outlive the stream, in a row each.
+    int rowCount = fixture.replica.rows.size() + 2;
     fixture.send(1, "k", "size 5000; timer 1 99999; emit x");
     fixture.send(1, "k", "trap no");
     fixture.flush();

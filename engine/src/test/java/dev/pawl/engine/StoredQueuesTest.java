@@ -159,8 +159,8 @@ class StoredQueuesTest {
   @Example
   void removedStreamLeavesNoRowsAlthoughItsDeletionIsInterrupted() {
     fixture.flush();
-    // The tenant's totals outlive the stream, in one row.
-    int rowCount = countRows(fixture) + 1;
+    // The tenant's totals and the partition's notes of removals outlive the stream, in a row each.
+    int rowCount = countRows(fixture) + 2;
     for (int index = 0; index < 100; index++) {
       fixture.send(1, "k" + index, "timer 1 60000;" + "emit x;".repeat(50));
       fixture.send(1, "k", "trap no");

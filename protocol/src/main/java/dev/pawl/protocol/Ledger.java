@@ -76,6 +76,11 @@ public record Ledger(long catalogVersion, int lossIdFloor, long timeMillis, List
       long order,
       int streamId)
       implements Entry {
+    /** Returns the position at which the key's partition has erased it, or 0 if that is unknown. */
+    public long getPosition() {
+      return order > POSITION_ORDER_FLAG ? order - POSITION_ORDER_FLAG : 0;
+    }
+
     /** Returns whether the key's partition is known to have erased it by {@code position}. */
     public boolean isDecidedBy(long position) {
       return order > POSITION_ORDER_FLAG && order <= getOrderOfPosition(position);

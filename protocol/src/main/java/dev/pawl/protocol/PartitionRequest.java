@@ -16,6 +16,7 @@ import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.InstanceQuery;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.Removal;
 import dev.pawl.protocol.values.SequenceGap;
 import dev.pawl.protocol.values.StoredQuota;
 import dev.pawl.protocol.wire.Bytes;
@@ -1090,13 +1091,16 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param lostPositions the partition's own, since the history epoch that the catalog has for it
    * @param pipelines all that it knows, if a loss is unchecked
-   * @param brokenPipelines those with a message whose sending or application another partition lost
+   * @param brokenPipelines those with a message whose sending or application another partition
+   *     lost, or with a stream that the catalog lost
+   * @param removals those that an unchecked loss of the catalog may have undone
    */
   record LossReport(
       long historyEpoch,
       List<PartitionLoss.Range> lostPositions,
       List<Pipeline> pipelines,
-      List<Pipeline> brokenPipelines) {}
+      List<Pipeline> brokenPipelines,
+      List<Removal> removals) {}
 
   record Pipeline(int sendingStreamId, int destinationStreamId) {}
 

@@ -1,6 +1,5 @@
 package dev.pawl.cli.cluster;
 
-import picocli.CommandLine.ExitCode;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.PawlClient;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

@@ -1,11 +1,11 @@
 package dev.pawl.control.audit;
 
-import dev.pawl.storage.Storage;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.CatalogRequest.RecordChange;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.storage.Storage;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -29,7 +29,8 @@ final class StoredReports {
     log = storage.openLog(LOG_ID);
     if (log.getHardState().length > 0) {
       WireReader reader = new WireReader(log.getHardState());
-      FormatVersions.requireSupported("the pending audit entries", reader.readByte(), FORMAT_VERSION);
+      FormatVersions.requireSupported(
+          "the pending audit entries", reader.readByte(), FORMAT_VERSION);
       reports.addAll(RecordCodec.read(reader, Stored.class).reports());
     }
   }

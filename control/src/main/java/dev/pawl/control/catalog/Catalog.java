@@ -35,10 +35,12 @@ import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.values.CatalogLoss;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.Removal;
 import dev.pawl.protocol.values.SliceMap;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.replication.quorum.CatalogVote;
@@ -61,7 +63,7 @@ import org.pcollections.TreePSet;
  * O(log n) and shares the rest with the version before it.
  */
 public final class Catalog implements Definitions {
-  private static final LossesRow NO_LOSSES = new LossesRow(List.of(), 0);
+  private static final LossesRow NO_LOSSES = new LossesRow(List.of(), 0, null);
 
   /** The catalog before the first transaction. */
   public static final Catalog EMPTY = new Catalog();
@@ -93,7 +95,7 @@ public final class Catalog implements Definitions {
   private LossesRow losses = NO_LOSSES;
   private List<Incarnation> incarnations = List.of();
   private Partitioner partitioner = cluster.partitioner();
-  private EnforcementRow enforcement = new EnforcementRow(0, 0, null);
+  private EnforcementRow enforcement = new EnforcementRow(0, 0, null, List.of());
   private RecentChanges recentChanges = RecentChanges.EMPTY;
   private ChangeLog changeLog = new ChangeLog();
   private SliceCounts sliceCounts = SliceCounts.EMPTY;
@@ -319,6 +321,15 @@ public final class Catalog implements Definitions {
     return ledger.values();
   }
 
+  @Override
+  public List<Ledger.ErasedKey> listErasedKeys() {
+    return ledger.values().stream()
+        .map(LedgerRow::entry)
+        .filter(Ledger.ErasedKey.class::isInstance)
+        .map(Ledger.ErasedKey.class::cast)
+        .toList();
+  }
+
   public Ledger.@Nullable Entry findLedgerEntry(String key) {
     LedgerRow row = ledger.get(key);
     return row == null ? null : row.entry();
@@ -480,6 +491,16 @@ public final class Catalog implements Definitions {
   @Override
   public List<PartitionLoss> getLosses() {
     return losses.partitions();
+  }
+
+  @Override
+  public @Nullable CatalogLoss findCatalogLoss() {
+    return losses.catalogLoss();
+  }
+
+  @Override
+  public List<Removal> listPendingRemovals() {
+    return enforcement.removals();
   }
 
   /** See {@link LossesRow#version}. */

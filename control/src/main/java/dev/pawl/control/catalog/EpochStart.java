@@ -3,8 +3,11 @@ package dev.pawl.control.catalog;
 import dev.pawl.control.catalog.CatalogFormat.Kind;
 import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.IncarnationsRow;
+import dev.pawl.control.catalog.Row.LossesRow;
+import dev.pawl.protocol.values.CatalogLoss;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.Incarnation;
+import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.replication.quorum.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +25,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Ids skip to a floor. Partitions then treat the objects of lost transactions as removed.
  *   <li>After an accepted loss, the next version number of each existing module skips too.
  *   <li>A new {@link Incarnation} begins.
+ *   <li>After an accepted loss, partitions wait until they have all reported what it has undone.
  *   <li>Every assignment is issued again, so that it overrules the moves that were lost.
  * </ul>
  */
@@ -117,6 +121,9 @@ public final class EpochStart {
       lineage.add(new Incarnation(incarnationId, parentEpoch, epoch, floor));
       transaction.put(new IncarnationsRow(lineage));
     }
+    if (isLossAccepted) {
+      beginLossCheck(transaction, (isCopyNewer ? copy : logged).getCounters(), floor);
+    }
     if (isCopyNewer) {
       CopyAdoption.expireEarlierChanges(transaction);
     }
@@ -125,6 +132,26 @@ public final class EpochStart {
     }
     // What it deletes, a committed copy has deleted before.
     writer.propose(transaction, Kind.TRANSACTION);
+  }
+
+  /** The check of an earlier loss that is unfinished becomes part of this one. */
+  private static void beginLossCheck(Transaction transaction, CountersRow surviving, int idFloor) {
+    Catalog catalog = transaction.getCatalog();
+    if (!catalog.isEnabled(ClusterFeature.LASTING_REMOVALS) || catalog.getLosses().isEmpty()) {
+      return;
+    }
+    CatalogLoss earlier = catalog.findCatalogLoss();
+    long lastStreamId =
+        earlier == null ? surviving.lastStreamId() : earlier.lostStreamIds().after();
+    // Messages may have been applied since a partial check, so its late reports remove nothing.
+    CatalogLoss loss =
+        new CatalogLoss(
+            earlier == null || earlier.stage() != PartitionLoss.Stage.UNCHECKED
+                ? getEpochOfVersion(surviving.version())
+                : earlier.survivingEpoch(),
+            new PartitionLoss.Range(lastStreamId, idFloor + 1L),
+            PartitionLoss.Stage.UNCHECKED);
+    transaction.put(new LossesRow(catalog.getLosses(), transaction.getVersion(), loss));
   }
 
   private static Transaction adoptCopy(CatalogWriter writer, Catalog copy) {

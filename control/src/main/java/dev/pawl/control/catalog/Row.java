@@ -11,10 +11,12 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.node.Definitions;
+import dev.pawl.protocol.values.CatalogLoss;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.values.Incarnation;
 import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.Removal;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.replication.quorum.CatalogVote;
 import java.util.List;
@@ -223,7 +225,8 @@ public sealed interface Row
    *
    * @param version the transaction that wrote it, which follows every hold of a checked loss
    */
-  record LossesRow(List<PartitionLoss> partitions, long version) implements Row {}
+  record LossesRow(List<PartitionLoss> partitions, long version, @Nullable CatalogLoss catalogLoss)
+      implements Row {}
 
   /** The cluster's incarnations, oldest first. It is not written while it is empty. */
   record IncarnationsRow(List<Incarnation> lineage) implements Row {}
@@ -368,17 +371,22 @@ public sealed interface Row
    * @param requiredVersion the last version that a stale copy of the catalog would contradict
    * @param enforcedVersion a version that every affected partition and reachable node has confirmed
    * @param partitions those that the versions between them affect, or null for all
+   * @param removals the latest revocations and removals of tenants in those versions
    */
   record EnforcementRow(
-      long requiredVersion, long enforcedVersion, @Nullable PartitionSet partitions)
+      long requiredVersion,
+      long enforcedVersion,
+      @Nullable PartitionSet partitions,
+      List<Removal> removals)
       implements Row {
     public boolean isPending() {
       return enforcedVersion < requiredVersion;
     }
 
     public EnforcementRow withEnforcedVersion(long version) {
-      return new EnforcementRow(
-          requiredVersion, version, version < requiredVersion ? partitions : null);
+      return version < requiredVersion
+          ? new EnforcementRow(requiredVersion, version, partitions, removals)
+          : new EnforcementRow(requiredVersion, version, null, List.of());
     }
   }
 

@@ -26,10 +26,13 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.Removal;
 import dev.pawl.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to the catalog that become one log entry. One that is not finished has no effect. */
@@ -40,8 +43,12 @@ public final class Transaction {
    */
   public static final int MAX_BYTES = 16 << 20;
 
+  /** A partition remembers more. They accumulate while a partition has no leader. */
+  private static final int MAX_PENDING_REMOVAL_COUNT = 256;
+
   private final Catalog before;
   private final List<Mutation> mutations = new ArrayList<>();
+  private final List<Removal> removals = new ArrayList<>();
   private CountersRow base;
   private Catalog catalog;
   private int lastStreamId;
@@ -83,13 +90,24 @@ public final class Transaction {
         .filter(this::needsEnforcement)
         .map(this::findAffectedPartitions)
         .forEach(affected::or);
+    List<Removal> pending =
+        Stream.concat(catalog.listPendingRemovals().stream(), removals.stream()).toList();
 
     put(
         new EnforcementRow(
             getVersion(),
             catalog.getEnforcement().enforcedVersion(),
-            PartitionSet.of(catalog.getPendingPartitions()).withPartitions(affected)));
+            PartitionSet.of(catalog.getPendingPartitions()).withPartitions(affected),
+            pending.subList(
+                Math.max(0, pending.size() - MAX_PENDING_REMOVAL_COUNT), pending.size())));
     return affected;
+  }
+
+  /** Has the partitions that enforce this transaction remember {@code removal}. */
+  public void addRemoval(Removal removal) {
+    if (catalog.isEnabled(ClusterFeature.LASTING_REMOVALS)) {
+      removals.add(removal);
+    }
   }
 
   /** Any stream of a tenant may {@code send} to one that is created or removed. */

@@ -200,6 +200,9 @@ final class LossSummary {
       problems.add(
           "%d partitions may have lost data, and forward no messages until every partition has answered a check of the pipelines."
               .formatted(uncheckedCount));
+    } else if (catalog.findCatalogLoss() != null) {
+      problems.add(
+          "The catalog may have lost changes, so no partition forwards messages until every partition has answered a check.");
     }
     List<StreamDefinition> held =
         catalog.getStreams().stream()

@@ -1,6 +1,5 @@
 package dev.pawl.control.recovery;
 
-import java.util.function.Consumer;
 import dev.pawl.control.bootstrap.ClusterBootstrap;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.node.CatalogCopy;
@@ -28,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,7 +109,10 @@ public final class OverrideService {
             // The last frames of a node that has just stopped must not cause a refusal.
             timers.schedule(
                 NodeStatus.RECENT_FRAME_MILLIS * 3 / 2,
-                () -> pollNodes(memberIds, later -> sendUnlessRunning(responder, request, statuses, later)));
+                () ->
+                    pollNodes(
+                        memberIds,
+                        later -> sendUnlessRunning(responder, request, statuses, later)));
           }
         });
   }

@@ -105,7 +105,7 @@ public final class StatusSummary {
         statusesByNode.values().stream().map(NodeStatus::toProcessSample).toList(),
         statusesByNode.values().stream().mapToInt(NodeStatus::historyCopyCount).sum(),
         summary.getOverrideDelayMillis(),
- summary.hasLostCode);
+        summary.hasLostCode);
   }
 
   /**

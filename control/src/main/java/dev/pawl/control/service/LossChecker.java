@@ -12,30 +12,38 @@ import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.PartitionRequest.CheckLosses;
 import dev.pawl.protocol.PartitionRequest.LossReport;
 import dev.pawl.protocol.PartitionRequest.Pipeline;
+import dev.pawl.protocol.values.CatalogLoss;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.protocol.values.PartitionLoss.Stage;
+import dev.pawl.protocol.values.Removal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds the pipelines that a partition's loss of data has left inconsistent, during one term of the
- * catalog's leader. Each round asks every partition, and commits one step:
+ * Holds the pipelines that a loss of data has left inconsistent, and repeats the removals that it
+ * has undone, during one term of the catalog's leader. Each round asks every partition, and commits
+ * one step:
  *
  * <ol>
  *   <li>The positions that a partition has skipped in a new history epoch.
- *   <li>A hold of all streams that are connected to a trace of those positions.
+ *   <li>The {@link UndoneRemovals}, and a hold of all streams that are connected to a trace of
+ *       those positions, or of a stream that the catalog has lost.
  *   <li>Once a round finds nothing more, and so every hold is in force, that the loss is checked.
  * </ol>
  */
@@ -43,13 +51,19 @@ final class LossChecker {
   private static final Logger LOG = LoggerFactory.getLogger(LossChecker.class);
   private static final long INTERVAL_MILLIS = 250;
 
+  /** After a loss of the catalog, partitions wait this long for the reports of the slower ones. */
+  private static final long REPORT_TIMEOUT_MILLIS = 15_000;
+
   private final CatalogWriter writer;
+  private final Timers timers;
   private final PartitionPoller poller;
+  private long reportDeadlineMillis = Long.MAX_VALUE;
   private boolean isRequested;
   private boolean isRoundRunning;
 
   LossChecker(CatalogWriter writer, Timers timers, PartitionPoller poller) {
     this.writer = writer;
+    this.timers = timers;
     this.poller = poller;
     startRoundIfDue();
     timers.repeatWhile(INTERVAL_MILLIS, writer::isOpen, this::startRoundIfDue);
@@ -69,9 +83,7 @@ final class LossChecker {
     } else if (losses.isEmpty()
         && catalog.getAssignments().stream().skip(1).allMatch(Assignment::isNew)) {
       recordBaseline(Map.of());
-    } else if (isRequested
-        || losses.isEmpty()
-        || !losses.stream().allMatch(PartitionLoss::isChecked)) {
+    } else if (isRequested || losses.isEmpty() || !catalog.areLossesChecked()) {
       isRequested = false;
       isRoundRunning = true;
       Round round = new Round();
@@ -95,29 +107,68 @@ final class LossChecker {
       return;
     }
     long version = writer.getCatalog().getVersion();
-    boolean hasNewHolds = holdStreams(round.findConnectedStreamIds());
+    holdStreams(round.findConnectedStreamIds());
+    CatalogLoss catalogLoss = writer.getCatalog().findCatalogLoss();
+    if (catalogLoss != null) {
+      repeatRemovals(round, catalogLoss);
+    }
+    // A change is in force only once a further round has logged its revision.
+    boolean hasChanged = writer.getCatalog().getVersion() != version;
+    Stage reachedStage = isComplete ? Stage.CHECKED : Stage.PARTLY_CHECKED;
     List<PartitionLoss> next = new ArrayList<>();
     for (PartitionLoss known : losses) {
-      PartitionLoss reported = round.lossesByPartition.getOrDefault(next.size() + 1, known);
-      if (reported.historyEpoch() != known.historyEpoch()) {
-        List<PartitionLoss.Range> earlier = known.isChecked() ? List.of() : known.lostPositions();
-        next.add(
-            new PartitionLoss(
-                reported.historyEpoch(),
-                Stream.concat(earlier.stream(), reported.lostPositions().stream()).toList(),
-                Stage.UNCHECKED));
-      } else if (known.isChecked() || hasNewHolds) {
-        next.add(known);
-      } else {
-        Stage stage = isComplete ? Stage.CHECKED : Stage.PARTLY_CHECKED;
-        next.add(new PartitionLoss(known.historyEpoch(), known.lostPositions(), stage));
-      }
+      next.add(computeNextLoss(round, next.size() + 1, known, hasChanged ? null : reachedStage));
     }
-    if (!next.equals(losses)) {
-      writer.update(transaction -> transaction.put(new LossesRow(next, transaction.getVersion())));
+    CatalogLoss nextCatalogLoss =
+        catalogLoss == null || hasChanged
+            ? catalogLoss
+            : computeNextLoss(round, catalogLoss, isComplete);
+    if (!next.equals(losses) || !Objects.equals(nextCatalogLoss, catalogLoss)) {
+      writer.update(
+          transaction ->
+              transaction.put(new LossesRow(next, transaction.getVersion(), nextCatalogLoss)));
     }
     if (writer.getCatalog().getVersion() != version) {
       startRoundIfDue();
+    }
+  }
+
+  /** {@code reachedStage} is null if the round has changed something, and so proves nothing. */
+  private PartitionLoss computeNextLoss(
+      Round round, int partition, PartitionLoss known, @Nullable Stage reachedStage) {
+    PartitionLoss reported = round.lossesByPartition.getOrDefault(partition, known);
+    if (reported.historyEpoch() != known.historyEpoch()) {
+      List<PartitionLoss.Range> earlier = known.isChecked() ? List.of() : known.lostPositions();
+      return new PartitionLoss(
+          reported.historyEpoch(),
+          Stream.concat(earlier.stream(), reported.lostPositions().stream()).toList(),
+          Stage.UNCHECKED);
+    }
+    return known.isChecked() || reachedStage == null
+        ? known
+        : new PartitionLoss(known.historyEpoch(), known.lostPositions(), reachedStage);
+  }
+
+  private @Nullable CatalogLoss computeNextLoss(
+      Round round, CatalogLoss known, boolean isComplete) {
+    long nowMillis = timers.getMonotonicMillis();
+    if (!round.lossesByPartition.isEmpty()) {
+      reportDeadlineMillis = Math.min(reportDeadlineMillis, nowMillis + REPORT_TIMEOUT_MILLIS);
+    }
+    if (isComplete) {
+      return null;
+    }
+    return nowMillis < reportDeadlineMillis ? known : known.withStage(Stage.PARTLY_CHECKED);
+  }
+
+  /** A stream that has taken messages since a partial check is held instead of removed. */
+  private void repeatRemovals(Round round, CatalogLoss catalogLoss) {
+    UndoneRemovals removals = new UndoneRemovals(writer, round.removals);
+    removals.revokeTokens();
+    if (catalogLoss.stage() == Stage.UNCHECKED) {
+      removals.removeObjects();
+    } else {
+      holdStreams(removals.listAffectedStreamIds());
     }
   }
 
@@ -129,22 +180,20 @@ final class LossChecker {
     reportedByPartition.forEach(
         (partition, loss) ->
             losses.set(partition - 1, PartitionLoss.createChecked(loss.historyEpoch())));
-    writer.update(transaction -> transaction.put(new LossesRow(losses, transaction.getVersion())));
+    writer.update(
+        transaction -> transaction.put(new LossesRow(losses, transaction.getVersion(), null)));
   }
 
-  /** Returns whether one of the streams was not held yet. */
-  private boolean holdStreams(Set<Integer> streamIds) {
-    boolean hasNewHolds = false;
+  private void holdStreams(Collection<Integer> streamIds) {
     Transaction transaction = new Transaction(writer.getCatalog());
     for (int streamId : streamIds) {
       StreamRow stream = transaction.getCatalog().findStreamRow(streamId);
       if (stream != null && !stream.definition().isHeldAfterLoss()) {
         LOG.warn(
-            "Holding stream {}/{}, because a loss of data has left its pipeline inconsistent",
+            "Holding stream {}/{}, because a loss of data has left it or its pipeline inconsistent",
             stream.definition().tenant(),
             stream.definition().name());
         transaction.put(new StreamRow(stream.definition().withHoldAfterLoss(true)));
-        hasNewHolds = true;
       }
       if (transaction.getSizeBytes() > Transaction.MAX_BYTES / 2) {
         writer.propose(transaction);
@@ -152,12 +201,12 @@ final class LossChecker {
       }
     }
     writer.propose(transaction);
-    return hasNewHolds;
   }
 
   /** The sum of the partitions' reports. */
   private static final class Round {
     final Map<Integer, PartitionLoss> lossesByPartition = new HashMap<>();
+    final Set<Removal> removals = new LinkedHashSet<>();
     private final Map<Integer, Set<Integer>> neighborIdsByStreamId = new HashMap<>();
     private final Set<Integer> brokenStreamIds = new TreeSet<>();
 
@@ -169,6 +218,7 @@ final class LossChecker {
         getNeighborIds(pipeline.sendingStreamId()).add(pipeline.destinationStreamId());
         getNeighborIds(pipeline.destinationStreamId()).add(pipeline.sendingStreamId());
       }
+      removals.addAll(report.removals());
       report.brokenPipelines().forEach(it -> brokenStreamIds.add(it.sendingStreamId()));
     }
 

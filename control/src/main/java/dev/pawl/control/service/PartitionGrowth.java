@@ -48,7 +48,7 @@ final class PartitionGrowth {
               partition, transaction.getVersion(), layout.get(partition - 1), firstEpoch));
       losses.add(PartitionLoss.createChecked(firstEpoch));
     }
-    transaction.put(new LossesRow(losses, transaction.getVersion()));
+    transaction.put(new LossesRow(losses, transaction.getVersion(), catalog.findCatalogLoss()));
     return new PartitionsAdded(previousCount, totalCount);
   }
 

@@ -29,7 +29,7 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.TokenSecrets;
 import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ClusterFeature;
-import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.Removal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
@@ -75,6 +75,7 @@ final class TenantCommands {
     List<TokenRow> tokens = getTokens(tenant.id());
     tokens.forEach(transaction::delete);
     transaction.delete(tenant);
+    transaction.addRemoval(Removal.ofTenant(tenant.id()));
     if (catalog.getRestores().isRestoringTenant(tenant.id())) {
       UnfinishedRestore.removeUnreferencedBinaries(transaction);
     } else {
@@ -85,7 +86,7 @@ final class TenantCommands {
 
   ReleasedStreams acceptLoss(String name) {
     TenantRow tenant = Checks.getTenant(catalog, principal, name);
-    if (!catalog.getLosses().stream().allMatch(PartitionLoss::isChecked)) {
+    if (!catalog.areLossesChecked()) {
       throw new PawlException(
           ErrorCode.CHANGE_EXPIRED,
           "the check of the pipelines has not finished, and would hold them again; wait until 'pawl cluster status' no longer reports it, and run the command again");
@@ -281,6 +282,7 @@ final class TenantCommands {
   Done revokeToken(String tokenId) {
     TokenRow token = getToken(tokenId);
     transaction.delete(token);
+    transaction.addRemoval(Removal.ofToken(token.token().id()));
     Revocations.addToken(transaction, token);
     return new Done();
   }

@@ -271,7 +271,7 @@ public final class StatusService {
         catalogHost.getOverrideDelayMillis(),
         blobStatus.get(),
         oldClients.get(),
- recentSenderIds);
+        recentSenderIds);
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

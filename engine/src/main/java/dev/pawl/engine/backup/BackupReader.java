@@ -106,7 +106,7 @@ final class BackupReader {
           Treatment.INCLUDED;
       case STREAMS, VERSION_COUNTS, VERSION_LAYOUTS, WAKEUPS, OUTBOX_QUEUES, STREAM_OUTPUTS ->
           Treatment.DERIVED;
-      case HEADER, CHANGES, SOURCE_NAMES, ROLLOUT_TOTALS -> Treatment.DROPPED;
+      case HEADER, CHANGES, LOSS_NOTES, SOURCE_NAMES, ROLLOUT_TOTALS -> Treatment.DROPPED;
     };
   }
 

@@ -36,6 +36,9 @@ public final class ErasureFeature implements Feature {
     applier.setHandler(
         (record, _) -> erasures.finish(record.getStreamId(), record.getValue()),
         RecordType.FINISH_ERASURES);
+    applier.setHandler(
+        (record, _) -> state.getLossNotes().setRepeatedPosition(record.getValue()),
+        RecordType.NOTE_REPEATED_ERASURES);
   }
 
   @Override
@@ -53,6 +56,9 @@ public final class ErasureFeature implements Feature {
             loop.scheduler(),
             (streamId, key) -> hooks.keyErased.forEach(hook -> hook.onKeyErased(streamId, key)));
     ErasureSweeper sweeper = new ErasureSweeper(term.replica(), term.state(), term.log());
+    LostErasures lostErasures = new LostErasures(term, erasures);
+    hooks.turnStart.add(lostErasures::runStep);
+    hooks.deadlines.add(lostErasures::getNextDeadlineNanos);
     hooks.turnEnd.add(sweeper::endTurn);
     hooks.deadlines.add(
         () -> sweeper.canRunStep() ? loop.scheduler().getNowNanos() : Long.MAX_VALUE);

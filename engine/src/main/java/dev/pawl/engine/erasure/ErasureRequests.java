@@ -92,8 +92,21 @@ final class ErasureRequests {
   }
 
   private Task.Progress runStep(Call call, ActiveStream stream, Slice key) {
-    checkPendingCount(stream.tenant().getId());
+    if (!canStartErasure(stream.tenant().getId())) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "partition %d has yet to finish %d earlier erasures; retry"
+              .formatted(partitionId, state.getErasures().getPending().size()));
+    }
+    if (!tryErase(stream, key)) {
+      return Task.Progress.BLOCKED;
+    }
+    call.replyAfterCommit(new Done());
+    return Task.Progress.DONE;
+  }
 
+  /** Logs the key's erasure, or returns false while its rows are being loaded. */
+  boolean tryErase(ActiveStream stream, Slice key) {
     boolean isOwner = directory.getPartition(stream, key) == partitionId;
     List<byte[]> instances = isOwner ? findInstances(stream, key) : List.of();
     Slice digest = keyDigest.computeDigest(stream.id(), key.getArray(), 0, key.getLength());
@@ -102,17 +115,16 @@ final class ErasureRequests {
             ? state.getInstances().find(SequenceRows.getOwnerId(stream.id()), digest)
             : Instances.ABSENT;
     if (instances == null || sequenceRow == null) {
-      return Task.Progress.BLOCKED;
+      return false;
     }
     long lastSequence = isOwner ? state.getRetained().getLastSequence() : 0;
     log.appendErasure(stream, key, instances, lastSequence);
     if (Instances.exists(sequenceRow)) {
       log.appendSequenceChange(RecordType.ERASE_PAYLOAD_HASHES, stream, digest, 0);
     }
-    call.replyAfterCommit(new Done());
     listener.onKeyErased(stream.id(), key.decodeText());
     scheduler.chargeFuel(stream.tenant(), CallbackContext.CHECKPOINT_FUEL);
-    return Task.Progress.DONE;
+    return true;
   }
 
   /** Returns the key's existing instances, or null while some are being loaded. */
@@ -132,14 +144,9 @@ final class ErasureRequests {
     return areAllLoaded ? instances : null;
   }
 
-  private void checkPendingCount(int tenantId) {
+  boolean canStartErasure(int tenantId) {
     List<Erasure> pending = state.getErasures().getPending();
     long tenantCount = pending.stream().filter(it -> it.tenantId() == tenantId).count();
-    if (tenantCount >= Math.min(MAX_PENDING_COUNT_PER_TENANT, MAX_PENDING_COUNT - pending.size())) {
-      throw new PawlException(
-          ErrorCode.UNAVAILABLE,
-          "partition %d has yet to finish %d earlier erasures; retry"
-              .formatted(partitionId, pending.size()));
-    }
+    return tenantCount < Math.min(MAX_PENDING_COUNT_PER_TENANT, MAX_PENDING_COUNT - pending.size());
   }
 }

@@ -10,6 +10,7 @@ import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.quota.StorageQuotas;
 import dev.pawl.engine.runtime.LoopServices;
+import dev.pawl.engine.state.LossNotes;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.memory.Resource;
@@ -17,6 +18,7 @@ import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.state.rows.Streams;
 import dev.pawl.engine.state.sources.ProducerSequences;
 import dev.pawl.protocol.PartitionRequest.CheckLosses;
+import dev.pawl.protocol.values.Removal;
 
 /** Empties the outboxes. It provides the {@link Forwarder} and the {@link LossTraces}. */
 public final class ForwardingFeature implements Feature {
@@ -28,6 +30,7 @@ public final class ForwardingFeature implements Feature {
     RecordApplier applier = scope.applier();
     streams = state.getStreams();
     marks = state.getMarks();
+    applier.setHandler((record, _) -> addRemoval(state, record), RecordType.NOTE_REMOVAL);
     applier.setHandler((record, _) -> moveForwardMark(record), RecordType.FORWARD_MARK);
     applier.setHandler(
         (record, _) -> dropForwardMarks((int) record.getId()), RecordType.DROP_FORWARD_MARKS);
@@ -41,6 +44,15 @@ public final class ForwardingFeature implements Feature {
                     record.getValue(),
                     state.getTimeMillis()),
         RecordType.TRIM_OUTBOX);
+  }
+
+  private static void addRemoval(PartitionState state, LogRecord record) {
+    Removal.Kind kind = Removal.Kind.values()[(int) record.getValue()];
+    state
+        .getLossNotes()
+        .addRemoval(
+            LossNotes.getCatalogEpoch(state.getRevision()),
+            new Removal(kind, record.getStreamId(), record.getId()));
   }
 
   private void moveForwardMark(LogRecord record) {

@@ -17,8 +17,10 @@ import dev.pawl.protocol.PartitionRequest.LossReport;
 import dev.pawl.protocol.PartitionRequest.Pipeline;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.values.CatalogLoss;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.Removal;
 import dev.pawl.replication.Replica;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -105,18 +107,50 @@ public final class LossTraces {
     List<PartitionLoss> losses = directory.getDefinitions().getLosses();
     List<Pipeline> pipelines = List.of();
     List<Pipeline> brokenPipelines = List.of();
-    if (!losses.stream().allMatch(PartitionLoss::isChecked)) {
+    CatalogLoss catalogLoss = directory.getDefinitions().findCatalogLoss();
+    if (!directory.getDefinitions().areLossesChecked()) {
       pipelines = marks.listPipelines((_, _) -> true);
       brokenPipelines = listBrokenPipelines(losses);
     }
-    call.reserveReply((long) PIPELINE_BYTES * (pipelines.size() + brokenPipelines.size()));
+    List<Removal> removals = List.of();
+    if (catalogLoss != null) {
+      brokenPipelines =
+          Stream.concat(brokenPipelines.stream(), streamPipelinesOfLostStreams(pipelines)).toList();
+      removals = state.getLossNotes().listRemovals(catalogLoss.survivingEpoch());
+    }
+    call.reserveReply(
+        (long) PIPELINE_BYTES * (pipelines.size() + brokenPipelines.size() + removals.size()));
     long knownEpoch = losses.isEmpty() ? 0 : losses.get(partitionId - 1).historyEpoch();
     call.replyAfterConfirmation(
         new LossReport(
             replica.getHistoryEpoch(),
             state.listPositionsLostAfter(knownEpoch),
             pipelines,
-            brokenPipelines));
+            brokenPipelines,
+            removals));
+  }
+
+  /** Messages that only wait for a lost stream have no mark or receipt yet. */
+  private Stream<Pipeline> streamPipelinesOfLostStreams(List<Pipeline> marked) {
+    Stream<Pipeline> waiting =
+        state.getOutboxes().getQueues().stream()
+            .filter(queue -> queue.getCount() > 0)
+            .map(
+                queue ->
+                    new Pipeline(queue.getId().streamId(), queue.getId().destinationStreamId()));
+    // A lost sender's waiting messages go with it, and have no effect that could be repeated.
+    return Stream.concat(
+            marked.stream().filter(it -> isLost(it.sendingStreamId())),
+            Stream.concat(marked.stream(), waiting).filter(it -> isLost(it.destinationStreamId())))
+        .distinct();
+  }
+
+  /** Returns whether an unchecked loss of the catalog has undone the stream's creation. */
+  private boolean isLost(int streamId) {
+    CatalogLoss loss = directory.getDefinitions().findCatalogLoss();
+    return loss != null
+        && loss.lostStreamIds().contains(streamId)
+        && directory.findDefinition(streamId) == null;
   }
 
   private List<Pipeline> listBrokenPipelines(List<PartitionLoss> losses) {
@@ -125,8 +159,8 @@ public final class LossTraces {
             (partition, position) ->
                 partition == OutboxIds.ANY_PARTITION
                     ? position != OutboxIds.RESTORED_POSITION
-                    : !losses.get(partition - 1).isChecked()
-                        && losses.get(partition - 1).isLost(position));
+                    : directory.getDefinitions().isPositionLost(partition, position)
+                        && !losses.get(partition - 1).isChecked());
     // No trace says where a restore has put a pipeline's messages, so any other slice may have
     // some.
     Stream<Pipeline> restored =
@@ -152,7 +186,7 @@ public final class LossTraces {
     }
     IntPredicate isDefined = streamId -> directory.findDefinition(streamId) != null;
     for (int streamId : marks.listSendingStreamIds(isDefined)) {
-      if (!isDefined.test(streamId)) {
+      if (!isDefined.test(streamId) && !isLost(streamId)) {
         log.append(RecordType.DROP_FORWARD_MARKS, 0, 0, streamId, 0);
       }
     }

@@ -181,5 +181,13 @@ public enum RecordType {
    * {@code tenant, stream, id, 0}: a later change with the nonce {@code id} does not get the result
    * that is remembered under it. It needs cluster version 6.
    */
-  RELEASE_NONCE
+  RELEASE_NONCE,
+  /**
+   * {@code 0, stream, id, kind}: adds a {@code Removal} to the {@code LossNotes}. It needs cluster
+   * version 6, like the next.
+   */
+  NOTE_REMOVAL,
+
+  /** {@code 0, 0, 0, position}: the erasures that were lost up to that position are repeated. */
+  NOTE_REPEATED_ERASURES
 }

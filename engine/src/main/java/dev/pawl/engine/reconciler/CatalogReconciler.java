@@ -1,5 +1,7 @@
 package dev.pawl.engine.reconciler;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
@@ -7,6 +9,7 @@ import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.runtime.LeaderLog;
 import dev.pawl.engine.runtime.LeaderReadiness;
 import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.state.LossNotes;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
@@ -15,10 +18,13 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.frames.RecordCodec;
 import dev.pawl.protocol.node.Definitions;
 import dev.pawl.protocol.node.Definitions.Changes;
+import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.Removal;
 import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
@@ -93,6 +99,7 @@ public final class CatalogReconciler {
         if (state.getRevision() < awaited.revision()) {
           log.append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
         }
+        noteRemovals(directory.getDefinitions().listPendingRemovals());
         awaited.call().replyAfterCommit(new Done());
       }
     }
@@ -149,12 +156,46 @@ public final class CatalogReconciler {
   /** Drops what the catalog no longer defines of one stream. The catalog must be current. */
   public void dropUndefined(StreamState held) {
     if (!isDefined(held.getId())) {
+      noteRemovals(List.of(describeStreamRemoval(held)));
       log.append(RecordType.DROP_STREAM, held, 0, log.readErasureMillis());
       return;
     }
     for (int moduleId : held.getModuleIds()) {
       if (!directory.isModuleDefined(held.getId(), moduleId)) {
+        noteRemovals(List.of(describeModuleRemoval(held.getId(), moduleId)));
         log.append(RecordType.DROP_MODULE, held, moduleId, 0);
+      }
+    }
+  }
+
+  private Removal describeStreamRemoval(StreamState held) {
+    return directory.getDefinitions().hasTenant(held.getTenantId())
+        ? new Removal(Removal.Kind.STREAM, held.getId(), 0)
+        : Removal.ofTenant(held.getTenantId());
+  }
+
+  /** A partition has no names, so the later reset of an older module counts as this one's too. */
+  private Removal describeModuleRemoval(int streamId, int moduleId) {
+    boolean mayBeReset =
+        requireNonNull(directory.findDefinition(streamId)).modules().stream()
+            .anyMatch(it -> it.firstId() != 0 && it.firstId() <= moduleId && moduleId < it.id());
+    return new Removal(
+        mayBeReset ? Removal.Kind.MODULE_STATE : Removal.Kind.MODULE, streamId, moduleId);
+  }
+
+  /** A note precedes its effect, so a log that has the effect has the note. */
+  private void noteRemovals(List<Removal> removals) {
+    if (removals.isEmpty()
+        || !directory.getDefinitions().isEnabled(ClusterFeature.LASTING_REMOVALS)) {
+      return;
+    }
+    Set<Removal> noted =
+        Set.copyOf(
+            state.getLossNotes().listRemovals(LossNotes.getCatalogEpoch(directory.getRevision())));
+    for (Removal removal : removals) {
+      if (!noted.contains(removal)) {
+        log.append(
+            RecordType.NOTE_REMOVAL, 0, removal.streamId(), removal.id(), removal.kind().ordinal());
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.memory.MemoryBudget;
 import dev.pawl.engine.state.memory.QueueBudget;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
 import dev.pawl.replication.Replica;
 
@@ -44,15 +45,29 @@ public final class LeaderReadiness {
     return directory.getRevision() >= state.getRevision();
   }
 
-  /** Returns how far the catalog has checked what this partition lost before its history epoch. */
+  /** Returns how far what this partition lost before its history epoch is checked and repaired. */
   public PartitionLoss.Stage getLossStage() {
+    return mayHaveLostErasures() ? PartitionLoss.Stage.UNCHECKED : getCatalogLossStage();
+  }
+
+  /** Returns whether the catalog has checked the loss, and so has every erasure to be repeated. */
+  public boolean awaitsOnlyLostErasures() {
+    return mayHaveLostErasures() && getCatalogLossStage() != PartitionLoss.Stage.UNCHECKED;
+  }
+
+  private boolean mayHaveLostErasures() {
+    return state.getLossNotes().getRepeatedPosition()
+            < PartitionState.getEpochFloor(replica.getHistoryEpoch())
+        && directory.getRevision() >= 0
+        && directory.getDefinitions().isEnabled(ClusterFeature.LASTING_REMOVALS);
+  }
+
+  private PartitionLoss.Stage getCatalogLossStage() {
     long historyEpoch = replica.getHistoryEpoch();
-    if (historyEpoch == 0) {
-      return PartitionLoss.Stage.CHECKED;
+    if (directory.getRevision() >= 0 && isCatalogCurrent()) {
+      return directory.getDefinitions().getLossStage(partitionId, historyEpoch);
     }
-    return directory.getRevision() >= 0 && isCatalogCurrent()
-        ? directory.getDefinitions().getLossStage(partitionId, historyEpoch)
-        : PartitionLoss.Stage.UNCHECKED;
+    return historyEpoch == 0 ? PartitionLoss.Stage.CHECKED : PartitionLoss.Stage.UNCHECKED;
   }
 
   /** Returns whether the partition can take on callbacks now. */

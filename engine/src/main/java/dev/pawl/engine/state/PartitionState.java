@@ -59,6 +59,7 @@ public final class PartitionState {
   private final StoreReader store;
   private final Streams streams = new Streams();
   private final Erasures erasures = new Erasures();
+  private final LossNotes lossNotes = new LossNotes();
   private final StoredQueues queues;
   private final Wakeups wakeups;
   private final ProducerSequences marks;
@@ -128,6 +129,7 @@ public final class PartitionState {
             marks,
             instances,
             erasures,
+            lossNotes,
             versionLayouts,
             versionCounts));
   }
@@ -352,6 +354,10 @@ public final class PartitionState {
 
   public Erasures getErasures() {
     return erasures;
+  }
+
+  public LossNotes getLossNotes() {
+    return lossNotes;
   }
 
   public Wakeups getWakeups() {

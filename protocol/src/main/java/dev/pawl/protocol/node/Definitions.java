@@ -1,5 +1,6 @@
 package dev.pawl.protocol.node;
 
+import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Partitioner;
@@ -7,8 +8,10 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.routing.StreamRouting;
+import dev.pawl.protocol.values.CatalogLoss;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.PartitionLoss;
+import dev.pawl.protocol.values.Removal;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -94,13 +97,42 @@ public interface Definitions {
     return List.of();
   }
 
-  /** Returns how far the start of a partition's {@code historyEpoch} has been checked. */
+  /** Returns the catalog's own loss, unless that is checked. */
+  default @Nullable CatalogLoss findCatalogLoss() {
+    return null;
+  }
+
+  /** Returns whether no partition has yet to be searched for the traces of a loss. */
+  default boolean areLossesChecked() {
+    return findCatalogLoss() == null && getLosses().stream().allMatch(PartitionLoss::isChecked);
+  }
+
+  /** Returns the ledger's erasures, which a partition repeats if it has lost them. */
+  default List<Ledger.ErasedKey> listErasedKeys() {
+    return List.of();
+  }
+
+  /** Returns the removals that partitions note when they confirm this revision. */
+  default List<Removal> listPendingRemovals() {
+    return List.of();
+  }
+
+  /**
+   * Returns how far the start of a partition's {@code historyEpoch} has been checked, or the
+   * catalog's own loss if that is less far.
+   */
   default PartitionLoss.Stage getLossStage(int partition, long historyEpoch) {
+    CatalogLoss catalogLoss = findCatalogLoss();
+    PartitionLoss.Stage maxStage =
+        catalogLoss == null ? PartitionLoss.Stage.CHECKED : catalogLoss.stage();
     if (historyEpoch == 0 || partition > getLosses().size()) {
-      return PartitionLoss.Stage.CHECKED;
+      return maxStage;
     }
     PartitionLoss loss = getLosses().get(partition - 1);
-    return loss.historyEpoch() == historyEpoch ? loss.stage() : PartitionLoss.Stage.UNCHECKED;
+    if (loss.historyEpoch() != historyEpoch) {
+      return PartitionLoss.Stage.UNCHECKED;
+    }
+    return loss.stage().compareTo(maxStage) < 0 ? loss.stage() : maxStage;
   }
 
   /** Returns whether {@code partition} is known to have lost the entry of {@code position}. */

@@ -140,7 +140,10 @@ public enum ClusterFeature {
   RELEASED_NONCES(6),
 
   /** The catalog's result of a change names the tenant whose data it quotes. */
-  ERASABLE_RESULTS(6);
+  ERASABLE_RESULTS(6),
+
+  /** Partitions note removals, and the removals and erasures that a loss undoes are repeated. */
+  LASTING_REMOVALS(6);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

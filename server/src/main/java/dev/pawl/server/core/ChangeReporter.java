@@ -1,10 +1,5 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.Request;
-import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
-import dev.pawl.protocol.PartitionRequest.NotRebuilt;
-import dev.pawl.protocol.PartitionRequest.RebuildInstances;
-import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.pawl.control.audit.ChangeDescriber;
@@ -16,9 +11,14 @@ import dev.pawl.protocol.CatalogRequest.RecordChange;
 import dev.pawl.protocol.CatalogRequest.RecordErasure;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
+import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;

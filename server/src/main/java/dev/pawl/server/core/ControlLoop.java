@@ -1,7 +1,5 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.values.ConnectorBinding;
-import java.util.concurrent.TimeUnit;
 import dev.pawl.control.audit.AuditReporter;
 import dev.pawl.control.audit.ChangeDescriber;
 import dev.pawl.control.blob.BlobStager;
@@ -66,6 +64,7 @@ import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.protocol.values.AuditEntry;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.ClusterFeature;
+import dev.pawl.protocol.values.ConnectorBinding;
 import dev.pawl.protocol.wire.MalformedDataException;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaEvent;
@@ -75,6 +74,7 @@ import dev.pawl.replication.StateMachine;
 import dev.pawl.replication.host.ReplicaHost;
 import dev.pawl.replication.quorum.SettledMembership;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -421,7 +421,10 @@ final class ControlLoop implements NodeLoop {
     peers.callAll(nodeIds, notice, HoldTimers.INTERVAL_MILLIS, _ -> {});
   }
 
-  /** Such a request may be needed to give the catalog a leader, so its answer waits only for this node's disk. */
+  /**
+   * Such a request may be needed to give the catalog a leader, so its answer waits only for this
+   * node's disk.
+   */
   private Responder auditOnSuccess(Responder responder, NodeRequest<?> request) {
     ChangeDescriber describer = new ChangeDescriber(catalogCopy.getCatalog());
     ChangeDescriber.Description description = describer.describe(request, null);
@@ -437,8 +440,7 @@ final class ControlLoop implements NodeLoop {
     var report = new CatalogRequest.RecordChange(description.tenantId(), reportId, change);
     return new Responder(
         new ReplyInterceptor(
-            session,
-            reply -> auditReporter.storeChange(report, () -> session.send(reply))),
+            session, reply -> auditReporter.storeChange(report, () -> session.send(reply))),
         responder.requestId(),
         responder.groupId());
   }

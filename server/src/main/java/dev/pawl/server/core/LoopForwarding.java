@@ -24,9 +24,15 @@ final class LoopForwarding implements ForwardTransport {
     this.catalog = catalog;
   }
 
+  /**
+   * An outbox may name a partition that this copy of the catalog does not have yet, or that an
+   * accepted loss has undone. This node then refuses the frames, and their link tries again.
+   */
   @Override
   public List<Integer> getHostIds(int partition) {
-    return catalog.getAssignment(partition).getHostIds();
+    return partition > catalog.getPartitionCount()
+        ? List.of(localNodeId)
+        : catalog.getAssignment(partition).getHostIds();
   }
 
   @Override

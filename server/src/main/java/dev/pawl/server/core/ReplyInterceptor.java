@@ -1,11 +1,11 @@
 package dev.pawl.server.core;
 
-import java.util.function.Predicate;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.frames.ClientSession;
 import dev.pawl.protocol.frames.Frames;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The session of one call, whose answer goes to {@code onReply} if it passes {@code filter}. */

@@ -1,10 +1,10 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListAuditEntries;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.AcceptTime;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;

@@ -25,7 +25,7 @@ class ForwardingAfterLossTest {
   private static final String SENDER_KEY = "sender";
 
   /** Forwards an empty message to the stream "counts", with the two-byte payload as its key. */
-  private static final String RELAY_WAT =
+  static final String RELAY_WAT =
       """
       (module
         (import "pawl" "input_read" (func $input_read (param i32 i32 i32)))
@@ -38,7 +38,7 @@ class ForwardingAfterLossTest {
       """;
 
   /** Adds one byte to the state for each message. */
-  private static final String COUNTER_WAT =
+  static final String COUNTER_WAT =
       """
       (module
         (import "pawl" "state_size" (func $state_size (result i32)))

@@ -13,6 +13,9 @@ public enum Table {
   CHANGES('c'),
   /** One row, if any erasure is pending: all of them. */
   ERASURES('e'),
+  /** One row: the latest removals, and how far lost erasures are repeated. */
+  LOSS_NOTES('L'),
+
   /** By stream: its usage and cursors. */
   STREAMS('s'),
   /** By page of the table of source marks. */

@@ -93,6 +93,8 @@ public enum Invariant {
    * every pipeline that is not held.
    */
   NOTHING_REUSED_AFTER_LOSS,
+  /** An accepted loss leaves no removal half done, and undoes no erasure that the ledger has. */
+  REMOVALS_SURVIVE_LOSS,
   /** No node throws, and no client gets an error that its request cannot cause. */
   NO_UNEXPECTED_ERROR,
   /** Once the faults end, no partition waits for the load on other partitions to stop. */

@@ -18,9 +18,10 @@ import java.util.Set;
 final class ReplicatedRows {
   /**
    * The first bytes of the engine's rows for counters, change results, instances, pages, version
-   * and rollout counts, wake-ups, outboxes, erasures, totals, source names and dead letters.
+   * and rollout counts, wake-ups, outboxes, erasures, totals, source names, dead letters and loss
+   * notes.
    */
-  private static final String EQUAL_TABLES = "hcipvgwqfetNd";
+  private static final String EQUAL_TABLES = "hcipvgwqfetNdL";
 
   /** Their keys end with a sequence. Each replica deletes released outputs at its own pace. */
   private static final String RETAINED_TABLES = "orb";

@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation.modes;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.ClusterStatus;
@@ -8,10 +10,12 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.frames.Frames;
+import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.verify.simulation.cluster.Cluster;
 import dev.pawl.verify.simulation.cluster.Environment;
 import dev.pawl.verify.simulation.cluster.Invariant;
 import dev.pawl.verify.simulation.cluster.Machine;
+import dev.pawl.verify.simulation.cluster.Network;
 import dev.pawl.verify.simulation.driver.Client;
 import dev.pawl.verify.simulation.driver.FaultInjector;
 import dev.pawl.verify.simulation.driver.Operator;
@@ -97,6 +101,45 @@ public final class DataLossRun {
       waiter.waitUntil(probe::isFinished, () -> "not read to the end: " + probe);
     }
     cluster.getProbeTimes().checkTimes();
+    loseRemovals();
+  }
+
+  /**
+   * The survivor is cut off from one node only, so it misses the entries of just the groups that
+   * this node leads. Half of the time, those include the catalog.
+   */
+  private void loseRemovals() {
+    waitUntilSettled();
+    ClusterStatus status = requireNonNull(operator.findStatusSince(0));
+    if (status.clusterVersion() < ClusterFeature.LASTING_REMOVALS.getVersion()) {
+      return;
+    }
+    DataLossRemovals removals = new DataLossRemovals(environment, cluster, waiter);
+    environment.runFor(QUIET_PERIOD_MILLIS);
+    List<Machine> others =
+        new ArrayList<>(operator.getMemberIds().stream().map(cluster::getMachine).toList());
+    Machine cutOff =
+        environment.drawBoolean(0.5)
+            ? cluster.getMachine(status.leaderIdsByGroup().get(Routing.CATALOG_GROUP))
+            : environment.drawElement(others);
+    Machine survivor = environment.drawElement(others.stream().filter(it -> it != cutOff).toList());
+    others.remove(survivor);
+    List<Network.Route> routes =
+        cluster.getNetwork().getRoutes(List.of(survivor), List.of(cutOff), true);
+    routes.forEach(cluster.getNetwork()::block);
+    removals.startRemovals();
+    environment.runFor(environment.drawLogUniform(500, FAULT_MILLIS));
+
+    removals.stopRemovals();
+    environment.addTrace("crash " + survivor + ", and wipe the disks of " + others);
+    survivor.crash();
+    others.forEach(Machine::crash);
+    others.forEach(Machine::wipeDisk);
+    routes.forEach(cluster.getNetwork()::unblock);
+    survivor.start();
+    others.forEach(Machine::start);
+    recover();
+    removals.audit();
   }
 
   private DataLossPipeline createRestoredPipeline() {
