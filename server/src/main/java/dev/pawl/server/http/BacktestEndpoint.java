@@ -55,13 +55,14 @@ final class BacktestEndpoint {
       throw Problems.createInvalidArgument(
           "a backtest needs the query parameter since, such as 1h");
     }
+    ModuleUpload upload = ModuleUpload.read(exchange);
     BacktestCounts counts =
         admin.backtestModule(
             path.tenant(),
             path.stream(),
             path.module(),
-            exchange.readBody(),
-            null,
+            upload.binary(),
+            upload.config(),
             since,
             this::addFinding);
     return Responses.createJson(

@@ -293,7 +293,8 @@ final class CatalogEndpoints {
             ? null
             : exchange.getPositiveParameter("slices", 0);
     String warmUpPayload = exchange.findQueryParameter("warm_up");
-    byte[] wasm = exchange.readBody();
+    ModuleUpload upload = ModuleUpload.read(exchange);
+    byte[] wasm = upload.binary();
     if (warmUpPayload != null) {
       wasm = WarmUp.appendMessage(wasm, "warm-up", warmUpPayload.getBytes(UTF_8));
     }
@@ -305,7 +306,7 @@ final class CatalogEndpoints {
                 path.module(),
                 wasm,
                 resetsState,
-                null,
+                upload.config(),
                 percent,
                 sliceCount)));
   }

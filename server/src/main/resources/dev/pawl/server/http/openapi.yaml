@@ -651,6 +651,13 @@ paths:
         required: true
         content:
           application/octet-stream: { schema: { type: string, format: binary } }
+          multipart/form-data:
+            schema:
+              type: object
+              required: [module]
+              properties:
+                module: { type: string, format: binary }
+                config: { type: string, format: binary, description: "Replaces the module's current configuration." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -860,13 +867,20 @@ paths:
     post:
       operationId: backtestModule
       x-commands: [module backtest]
-      summary: Runs a file that is not deployed on the module's recorded inputs, with the current configuration, and compares its outputs with the recorded ones. It changes nothing.
+      summary: Runs a file that is not deployed on the module's recorded inputs, and compares its outputs with the recorded ones. It changes nothing.
       parameters:
         - { name: since, in: query, required: true, schema: { type: string }, description: "An instant, epoch milliseconds, or a duration before now such as 1h." }
       requestBody:
         required: true
         content:
           application/octet-stream: { schema: { type: string, format: binary } }
+          multipart/form-data:
+            schema:
+              type: object
+              required: [module]
+              properties:
+                module: { type: string, format: binary }
+                config: { type: string, format: binary, description: "Replaces the module's current configuration." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Backtest" } } } }
         default: { $ref: "#/components/responses/Problem" }
