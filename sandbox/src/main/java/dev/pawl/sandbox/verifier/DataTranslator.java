@@ -158,7 +158,8 @@ final class DataTranslator {
   private int translateOperand(Instruction instruction, int operand, boolean isWritten) {
     if (instruction.getOpKind(operand) == OpKind.REGISTER) {
       int register = instruction.getOpRegister(operand);
-      if (isWritten && Register.isGPR16(register)) {
+      // xmm15 names the module in a crash report.
+      if (isWritten && (Register.isGPR16(register) || register == Register.XMM15)) {
         throw window.createException(Rule.REGISTER);
       }
       return Register.isXMM(register) ? Location.NONE : getLocation(register);

@@ -143,7 +143,8 @@ class StubsTest {
         repeat(
                 registers.length,
                 i -> "or rax, %s; mov %s, -1;".formatted(registers[i], registers[i]))
-            + repeat(16, i -> "movq rdx, xmm%d; or rax, rdx; movq xmm%d, rcx;".formatted(i, i))
+            + repeat(16, i -> "movq rdx, xmm%d; or rax, rdx;".formatted(i))
+            + repeat(15, i -> "movq xmm%d, rcx;".formatted(i)) // Code may not write xmm15.
             + "mov rdi, rax; mov rax, -1");
     for (int i = 0; i < 3; i++) {
       assertThat(run()).isEqualTo(Status.RETURNED);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.pawl.sandbox.verifier.MachineCode.Stub;
 import dev.pawl.sandbox.verifier.VerificationException.Rule;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,14 @@ class CodeVerifierTest {
     assertThat(programs.subList(1, programs.size()))
         .isNotEmpty()
         .allSatisfy(program -> assertRejected(TextAssembler.assemble(program), rule));
+  }
+
+  @Test
+  @ExpectedFailure(value = "fuel-amount", message = "Expecting code to raise a throwable")
+  void rejectsALongLoopThatChargesOneWord() {
+    String loop = "top: nop;" + "add eax, ecx;".repeat(10_000) + "sub r15, 1; jge top; RETURN";
+
+    assertRejected(TextAssembler.assemble(loop), Rule.FUEL_CHARGE);
   }
 
   @Test
