@@ -1,13 +1,14 @@
 #!/bin/sh
 # Builds the current JavaScript engine. Needs Debian 12 with clang-19 and lld-19, and downloads the rest
 # without installing it.
-# Usage: build.sh [OUTPUT_FILE], by default the committed quickjs-3.wasm.
+# Usage: build.sh [OUTPUT_FILE], by default the committed quickjs-4.wasm.
 #
 # Deployed scripts replay on the engine that they were deployed with. So once it is released, a
-# change needs a new ExecutionLevel and another file. Release 0.2.0 has the sources of engines 1 and 2.
+# change needs a new ExecutionLevel and another file. Release 0.2.0 has the sources of engines 1 and 2,
+# and 0.3.0 those of engine 3.
 set -eu
 script_directory=$(realpath "$(dirname "$0")")
-output_file=$(realpath "${1:-$script_directory/../resources/dev/pawl/sandbox/quickjs-3.wasm}")
+output_file=$(realpath "${1:-$script_directory/../resources/dev/pawl/sandbox/quickjs-4.wasm}")
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 

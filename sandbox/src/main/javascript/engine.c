@@ -122,7 +122,7 @@ static JSValue decode_source(JSContext *js, int source, int form) {
   JSValue value = form == FORM_TEXT    ? decode_text(js, data, size)
                   : form == FORM_BYTES ? JS_NewArrayBufferCopy(js, (uint8_t *)data, size)
                   : size == 0 && source == SOURCE_STATE ? JS_NewObject(js)
-                                                        : decode_json(data, size, NAMES[source]);
+                                                        : decode_json(data, size, NAMES[source], source == SOURCE_STATE);
   if (data != json_buffer) js_free(js, data);
   return value;
 }
@@ -166,18 +166,25 @@ static Bytes get_bytes(JSValueConst value) {
 /* Returns an ArrayBuffer of JSON, or undefined if the value needs JSON.stringify. */
 HOST_FUNCTION(encode_plain_data) {
   size_t size;
-  const char *text = encode_plain_json(arguments[0], &size);
+  const char *text = encode_plain_json(arguments[0], &size, false);
   return text == NULL ? JS_UNDEFINED : JS_NewArrayBufferCopy(js, (const uint8_t *)text, size);
 }
 
 static void save_state(void) {
   Bytes state;
-  state.data = encode_plain_json(state_object, &state.size);
+  state.data = encode_plain_json(state_object, &state.size, true);
   if (state.data == NULL) {
+    clear_references();
     /* A toJSON may replace state_object. */
     JSValue value = JS_DupValue(context, state_object);
     state = get_bytes(check_result(JS_Call(context, entries[ENCODE_STATE], JS_UNDEFINED, 1, &value)));
+    if (shared_object_count > 0) {
+      /* A deeper state is left to JS_ParseJSON, which ignores labels. */
+      if (max_stringified_depth > MAX_JSON_DEPTH) PAWL_ABORT("a state with a shared object may have only 64 levels");
+      convert_offsets_to_bytes((const uint8_t *)state.data);
+    }
   }
+  if (shared_object_count > 0) state.data = insert_labels(state.data, &state.size);
   if (state.size == 2 && memcmp(state.data, "{}", 2) == 0) state.size = 0;
   pawl_state_resize(state.size);
   pawl_state_write(0, state.data, state.size);

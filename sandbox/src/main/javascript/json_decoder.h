@@ -10,6 +10,7 @@
 
 #include "arrays.h"
 #include "json_strings.h"
+#include "shared_objects.h"
 #include "utf8_decoder.h"
 
 enum {
@@ -19,6 +20,10 @@ enum {
   MAX_PREDICTED_ELEMENT_COUNT = 64
 };
 
+/* Only a state has the labels of shared_objects.h. */
+static bool is_decoding_state;
+
+static uint8_t *decode_after_whitespace(uint8_t *cursor, JSValue *result, JSValueConst model, int depth);
 static uint8_t *decode_array(uint8_t *cursor, JSValue *result, JSValueConst model, int depth);
 static uint8_t *decode_object(uint8_t *cursor, JSValue *result, JSValueConst model, int depth);
 
@@ -115,7 +120,10 @@ INLINE uint8_t *decode_literal(uint8_t *cursor, const char *text, JSValue value,
 }
 
 INLINE uint8_t *decode_value(uint8_t *cursor, JSValue *result, JSValueConst model, int depth) {
-  if (*cursor <= ' ') cursor = skip_whitespace(cursor);
+  if (*cursor <= ' ') {
+    if (is_decoding_state) return decode_after_whitespace(cursor, result, model, depth);
+    cursor = skip_whitespace(cursor);
+  }
   uint8_t first = *cursor;
   if (first == '"') return decode_string(cursor, result);
   if (first <= '9') return decode_number(cursor, result);
@@ -127,8 +135,25 @@ INLINE uint8_t *decode_value(uint8_t *cursor, JSValue *result, JSValueConst mode
                       : decode_literal(cursor, "null\0\0\0", JS_NULL, result);
 }
 
+/* Decodes a value of a state. A copy of a shared object that an operator has edited is another object. */
+static no_inline uint8_t *decode_after_whitespace(uint8_t *cursor, JSValue *result, JSValueConst model, int depth) {
+  SharedObject *shared = find_shared_object(cursor);
+  uint8_t *start = skip_whitespace(cursor);
+  if (shared != NULL && shared->text != NULL && starts_with(start, shared->text, shared->size)) {
+    *result = JS_DupValue(context, shared->value);
+    return start + shared->size;
+  }
+  uint8_t *end = *start <= ' ' ? NULL : decode_value(start, result, model, depth);
+  /* The object's members may have moved the entry. */
+  if (end != NULL && shared != NULL && (shared = find_shared_object(cursor))->text == NULL) {
+    *shared = (SharedObject){JS_DupValue(context, *result), start, end - start};
+  }
+  return end;
+}
+
 static no_inline uint8_t *decode_array(uint8_t *cursor, JSValue *result, JSValueConst model, int depth) {
-  bool has_more = !accept_token(&cursor, ']');
+  uint8_t *empty_end = cursor;
+  bool has_more = !accept_token(&empty_end, ']');
   uint32_t capacity = has_more ? MIN_ARRAY_CAPACITY : 0;
   JSValue previous = JS_UNDEFINED;
   if (has_more && has_class(model, JS_CLASS_ARRAY) && JS_VALUE_GET_OBJ(model)->u.array.count > 0) {
@@ -138,7 +163,7 @@ static no_inline uint8_t *decode_array(uint8_t *cursor, JSValue *result, JSValue
   JSObject *array = depth > MAX_JSON_DEPTH ? NULL : allocate_array(capacity);
   if (array == NULL) return NULL;
   *result = wrap_object(array);
-  if (!has_more) return cursor;
+  if (!has_more) return empty_end;
   uint32_t count = 0;
   do {
     if (count == array->u.array.u1.size && expand_fast_array(context, array, max_uint32(count + 1, 16))) cursor = NULL;
@@ -268,14 +293,18 @@ static bool try_decode_json(char *text, size_t size, JSValue *result) {
   return false;
 }
 
-/* Returns what JS_ParseJSON would for valid UTF-8, after any byte order mark. */
-static JSValue decode_json(char *text, size_t size, const char *file_name) {
+/* Returns what JS_ParseJSON would for valid UTF-8, after any byte order mark, except for a state's shared objects. */
+static JSValue decode_json(char *text, size_t size, const char *file_name, bool is_state) {
   if (size >= 3 && memcmp(text, "\xef\xbb\xbf", 3) == 0) {
     text += 3;
     size -= 3;
   }
   JSValue value;
-  if (try_decode_json(text, size, &value)) return value;
+  is_decoding_state = is_state;
+  shared_object_capacity = 0; /* Discards the entries of a state that failed to decode. */
+  bool is_decoded = try_decode_json(text, size, &value);
+  is_decoding_state = false;
+  if (is_decoded) return value;
   /* JS_ParseJSON takes encoded surrogates. */
   const char *invalid = (char *)find_invalid_utf8((uint8_t *)text, (uint8_t *)text + size);
   if (invalid != NULL) {

@@ -1,13 +1,14 @@
 /*
  * Encodes plain data with a fraction of the work of JSON.stringify, to the same text. It runs no code of
  * the script, so it can give up on anything else, such as a getter, a toJSON, or what json_checks.h
- * refuses. Include quickjs.c first.
+ * refuses. A state also keeps -0, and its shared objects. Include quickjs.c first.
  *
  * Each encode_ function writes at `cursor`, and returns the next cursor, or null if it gives up.
  */
 #ifndef JSON_ENCODER_H
 #define JSON_ENCODER_H
 
+#include "json_checks.h"
 #include "json_decoder.h"
 
 /* The slack holds one number, and the punctuation of every open array and object. */
@@ -19,6 +20,8 @@ static char json_buffer[MAX_ENCODED_SIZE + ENCODER_SLACK_SIZE];
 /* What this encoding has found to be plain. The members of such an object are enumerable values with plain names. */
 static JSShape *checked_array_shape;
 static JSShape *checked_object_shapes[CHECKED_SHAPE_COUNT];
+
+static bool is_encoding_state;
 
 static char *encode_container(char *cursor, JSObject *object, int depth);
 
@@ -59,7 +62,9 @@ INLINE char *encode_value(char *cursor, JSValueConst value, int depth) {
   if (!has_capacity(cursor, 0)) return NULL;
   int tag = JS_VALUE_GET_TAG(value);
   if (JS_TAG_IS_FLOAT64(tag)) {
-    return isfinite(JS_VALUE_GET_FLOAT64(value)) ? write_number(cursor, JS_VALUE_GET_FLOAT64(value)) : NULL;
+    double number = JS_VALUE_GET_FLOAT64(value);
+    if (unlikely(value == __JS_NewFloat64(context, -0.0)) && is_encoding_state) return append_text(cursor, "-0", 2);
+    return isfinite(number) ? write_number(cursor, number) : NULL;
   }
   if (tag == JS_TAG_INT) return write_signed_integer(cursor, JS_VALUE_GET_INT(value));
   if (tag == JS_TAG_OBJECT) return encode_container(cursor, JS_VALUE_GET_OBJ(value), depth + 1);
@@ -106,8 +111,9 @@ INLINE char *encode_checked_members(char *cursor, JSObject *object, int depth) {
   return close_container(cursor, '}');
 }
 
-/* Returns whether `object` and its prototypes are ordinary objects or arrays with no toJSON. */
+/* Returns whether `object` and its prototypes are ordinary objects or arrays with no toJSON, and no data is lost. */
 static bool is_plain_object(JSObject *object) {
+  if (has_custom_prototype(object) && is_encoding_state && find_inherited_property(object)) return false;
   for (; object != NULL; object = object->shape->proto) {
     bool is_ordinary = object->class_id == JS_CLASS_OBJECT || object->class_id == JS_CLASS_ARRAY;
     if (!is_ordinary || find_own_property1(object, JS_ATOM_toJSON) != NULL) return false;
@@ -121,7 +127,11 @@ static no_inline char *encode_unchecked_members(char *cursor, JSObject *object, 
   int plain_count = 0;
   for (int index = 0; index < object->shape->prop_count; index++) {
     const JSShapeProperty *property = &object->shape->prop[index];
-    if (property->atom == JS_ATOM_NULL || !(property->flags & JS_PROP_ENUMERABLE)) continue;
+    if (property->atom == JS_ATOM_NULL) continue;
+    if (!(property->flags & JS_PROP_ENUMERABLE)) {
+      if (is_encoding_state) return NULL;
+      continue;
+    }
     /* Names that are array indexes come first, in numeric order. Only those of ten digits are not tagged. */
     if ((property->flags & JS_PROP_TMASK) || __JS_AtomIsTaggedInt(property->atom)) return NULL;
     JSString *name = runtime->atom_array[property->atom];
@@ -144,6 +154,7 @@ static no_inline char *encode_unchecked_members(char *cursor, JSObject *object, 
 
 static no_inline char *encode_container(char *cursor, JSObject *object, int depth) {
   if (depth > MAX_JSON_DEPTH) return NULL;
+  if (object->header.ref_count > 1 && is_encoding_state) add_reference(object, cursor - json_buffer);
   if (object->class_id == JS_CLASS_OBJECT) {
     bool is_checked = object->shape == checked_object_shapes[depth % (unsigned)CHECKED_SHAPE_COUNT];
     return is_checked ? encode_checked_members(cursor, object, depth) : encode_unchecked_members(cursor, object, depth);
@@ -157,7 +168,8 @@ static no_inline char *encode_container(char *cursor, JSObject *object, int dept
 }
 
 /* Returns the JSON of `value` in json_buffer, or null if it is not plain data or is too large. */
-static const char *encode_plain_json(JSValueConst value, size_t *size) {
+static const char *encode_plain_json(JSValueConst value, size_t *size, bool is_state) {
+  is_encoding_state = is_state;
   checked_array_shape = NULL;
   memset(checked_object_shapes, 0, sizeof(checked_object_shapes));
   char *end = encode_value(json_buffer, value, 0);
@@ -168,7 +180,7 @@ static const char *encode_plain_json(JSValueConst value, size_t *size) {
 
 static bool try_stringify(JSValueConst value, JSValue *result) {
   size_t size;
-  const char *text = encode_plain_json(value, &size);
+  const char *text = encode_plain_json(value, &size, false);
   if (text != NULL) *result = JS_NewStringLen(context, text, size);
   return text != NULL;
 }

@@ -19,8 +19,7 @@
   }
 
   function encodeJson(value, checkValue) {
-    const json = encodePlainData(value) ?? stringify(value, checkValue);
-    return json ?? throwError(`a value of type ${typeof value} has no JSON form`);
+    return stringify(value, checkValue) ?? throwError(`a value of type ${typeof value} has no JSON form`);
   }
 
   function throwError(text) {
@@ -29,7 +28,8 @@
 
   // A subclass such as Buffer overrides slice to return a view, so the constructor makes the copy.
   function encodePayload(value) {
-    return value instanceof Uint8Array ? new Uint8Array(value).buffer : encodeJson(value, checkOutputValue);
+    if (value instanceof Uint8Array) return new Uint8Array(value).buffer;
+    return encodePlainData(value) ?? encodeJson(value, checkOutputValue);
   }
 
   function checkTimerId(id) {

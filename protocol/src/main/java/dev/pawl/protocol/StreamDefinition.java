@@ -32,6 +32,7 @@ public record StreamDefinition(
   private static final int INITIALIZER_LEVEL = 1;
 
   private static final int SECOND_SCRIPT_ENGINE_LEVEL = 2;
+  private static final int THIRD_SCRIPT_ENGINE_LEVEL = 3;
 
   /** Defines a stream that was created in this cluster. */
   public StreamDefinition(
@@ -89,15 +90,18 @@ public record StreamDefinition(
 
   /** Returns the lowest cluster version whose nodes keep its hold and can run its modules. */
   public int getRequiredClusterVersion() {
-    if (isHeldAfterLoss) {
-      return ClusterFeature.INCARNATIONS.getVersion();
-    }
     int level =
         modules.stream()
             .flatMap(module -> module.versions().stream())
             .mapToInt(ModuleDefinition.Version::executionLevel)
             .max()
             .orElse(0);
+    if (level > THIRD_SCRIPT_ENGINE_LEVEL) {
+      return ClusterFeature.FOURTH_SCRIPT_ENGINE.getVersion();
+    }
+    if (isHeldAfterLoss) {
+      return ClusterFeature.INCARNATIONS.getVersion();
+    }
     if (level <= INITIALIZER_LEVEL) {
       return ClusterFeature.FIRST_VERSION;
     }

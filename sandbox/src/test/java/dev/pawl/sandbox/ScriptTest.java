@@ -70,7 +70,7 @@ class ScriptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"INITIALIZER", "SECOND_SCRIPT_ENGINE", "THIRD_SCRIPT_ENGINE"})
+  @CsvSource({"INITIALIZER", "SECOND_SCRIPT_ENGINE", "THIRD_SCRIPT_ENGINE", "FOURTH_SCRIPT_ENGINE"})
   void largeOutputWithADateFitsTheMaximumFuel(ExecutionLevel level) throws InvalidModuleException {
     String script =
         "export const onMessage = (_, { emit }) => emit({ time: new Date(0), samples: Array(60000).fill(1) })";
@@ -329,6 +329,16 @@ class ScriptTest {
     assertThat(getOutputs()).containsExactly(expectedOutput);
   }
 
+  /** Node.js 20 reads it afterwards, so ScriptConformanceTest cannot compare this. */
+  @Test
+  void setYearReadsTheTimeBeforeItConvertsItsArgument() throws InvalidModuleException {
+    String body =
+        "const date = new Date(0); context.emit(date.setYear({ valueOf: () => (date.setTime(4e9), 70) }))";
+
+    assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
+    assertThat(getOutputs()).containsExactly("0");
+  }
+
   @Test
   void caughtRejectionDoesNotTrap() throws InvalidModuleException {
     assertThat(run(loadBody("await Promise.reject(1).catch(context.emit)"), Callback.MESSAGE))
@@ -367,7 +377,8 @@ class ScriptTest {
   @ParameterizedTest
   @CsvSource({
     "INITIALIZER, 2799c68a2c24f7b070c24c3fdbbc8ab5bd99e8a21b37ef4397be5e77e21b7f10",
-    "SECOND_SCRIPT_ENGINE, 1505fbfa45c5bc1659636c9c80d692fc0f00b5a270305e9bc38d184abf6898ea"
+    "SECOND_SCRIPT_ENGINE, 1505fbfa45c5bc1659636c9c80d692fc0f00b5a270305e9bc38d184abf6898ea",
+    "THIRD_SCRIPT_ENGINE, 5608b2d7a677e28256ad603d0e4dfbcfd6f6b09b21cd8ca53bf8b5d9d69bdfab"
   })
   void engineIsUnchanged(ExecutionLevel level, String expectedSha256) throws Exception {
     try (InputStream input =

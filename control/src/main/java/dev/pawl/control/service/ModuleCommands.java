@@ -100,6 +100,9 @@ final class ModuleCommands {
 
   /** Returns the highest level that every node can load. */
   static ExecutionLevel getLatestLevel(Catalog catalog) {
+    if (catalog.isEnabled(ClusterFeature.FOURTH_SCRIPT_ENGINE)) {
+      return ExecutionLevel.FOURTH_SCRIPT_ENGINE;
+    }
     if (catalog.isEnabled(ClusterFeature.THIRD_SCRIPT_ENGINE)) {
       return ExecutionLevel.THIRD_SCRIPT_ENGINE;
     }

@@ -217,14 +217,18 @@ class CommandsTest {
     assertThat(
             new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
         .isEqualTo(ExecutionLevel.SECOND_SCRIPT_ENGINE);
-    setClusterVersion(4);
+    setClusterVersion(5);
+    assertThat(
+            new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
+        .isEqualTo(ExecutionLevel.THIRD_SCRIPT_ENGINE);
+    setClusterVersion(6);
     assertThat(
             new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
         .isEqualTo(ExecutionLevel.CURRENT);
   }
 
   @ParameterizedTest
-  @CsvSource({"SECOND_SCRIPT_ENGINE, 3", "THIRD_SCRIPT_ENGINE, 4"})
+  @CsvSource({"SECOND_SCRIPT_ENGINE, 3", "THIRD_SCRIPT_ENGINE, 4", "FOURTH_SCRIPT_ENGINE, 6"})
   void restoreOfAModuleNeedsTheClusterVersionOfItsLevel(ExecutionLevel level, int version) {
     setClusterVersion(version - 1);
     var begin =

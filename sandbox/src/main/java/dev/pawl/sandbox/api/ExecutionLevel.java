@@ -24,10 +24,13 @@ public enum ExecutionLevel {
    * Scripts run on {@code quickjs-3.wasm}, random values are cryptographic, the warm-up ends before
    * a message that draws one, and {@link #chargesFirstTouchByStart} holds.
    */
-  THIRD_SCRIPT_ENGINE;
+  THIRD_SCRIPT_ENGINE,
+
+  /** Scripts run on {@code quickjs-4.wasm}. */
+  FOURTH_SCRIPT_ENGINE;
 
   /** The level of a new module version, once every node supports it. */
-  public static final ExecutionLevel CURRENT = THIRD_SCRIPT_ENGINE;
+  public static final ExecutionLevel CURRENT = FOURTH_SCRIPT_ENGINE;
 
   /**
    * Returns whether a load or store pays only for the block of memory in which it starts. At

@@ -47,6 +47,7 @@ public final class ScriptEngine {
           case START_FUNCTION, INITIALIZER -> "quickjs-1.wasm";
           case SECOND_SCRIPT_ENGINE -> "quickjs-2.wasm";
           case THIRD_SCRIPT_ENGINE -> "quickjs-3.wasm";
+          case FOURTH_SCRIPT_ENGINE -> "quickjs-4.wasm";
         };
   }
 
