@@ -3,7 +3,8 @@
 //! These types are plain values that call nothing of the host: keep them in the typed state. Times
 //! are milliseconds since the Unix epoch.
 
-use serde::{Deserialize, Serialize};
+use crate::schema::format_constant;
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 
@@ -154,10 +155,28 @@ pub struct Window<A> {
 }
 
 /// One aggregate for each interval of `SIZE_MILLIS` that has an event, counted from the Unix epoch.
+///
+/// The size is part of the state's schema, so another one needs a new state version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TumblingWindows<A, const SIZE_MILLIS: i64> {
+    #[serde(serialize_with = "serialize_with_size::<_, SIZE_MILLIS>")]
     closed_until: Watermark,
     values_by_start: BTreeMap<i64, A>,
+}
+
+/// Names the size in a newtype, which adds nothing to bincode or JSON.
+#[inline(always)]
+fn serialize_with_size<S: Serializer, const SIZE_MILLIS: i64>(
+    watermark: &Watermark,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let name = const {
+        match std::str::from_utf8(&const { format_constant(SIZE_MILLIS) }) {
+            Ok(name) => name,
+            Err(_) => unreachable!(),
+        }
+    };
+    serializer.serialize_newtype_struct(name, watermark)
 }
 
 impl<A: Default, const SIZE_MILLIS: i64> TumblingWindows<A, SIZE_MILLIS> {

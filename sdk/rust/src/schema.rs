@@ -7,15 +7,33 @@ use serde::ser::{self, Serialize};
 
 type HashResult<T = u64> = Result<T, serde::de::value::Error>;
 
-pub fn hash_schema<T: Serialize + ?Sized>(value: &T) -> HashResult {
-    value.serialize(Hasher(0))
+/// Starts the name of a newtype that has a constant on which the meaning of its content depends.
+pub const CONSTANT_PREFIX: &str = "pawl::constant=";
+
+/// Returns [`CONSTANT_PREFIX`], and `constant` in 16 letters.
+pub const fn format_constant(constant: i64) -> [u8; CONSTANT_PREFIX.len() + 16] {
+    let mut name = [0; CONSTANT_PREFIX.len() + 16];
+    let mut index = 0;
+    while index < name.len() {
+        name[index] = match index.checked_sub(CONSTANT_PREFIX.len()) {
+            Some(digit_index) => b'a' + (constant >> (4 * digit_index) & 15) as u8,
+            None => CONSTANT_PREFIX.as_bytes()[index],
+        };
+        index += 1;
+    }
+    name
+}
+
+/// The SDK of Pawl 0.3.0 hashed no constants, as with a `HAS_CONSTANTS` of false.
+pub fn hash_schema<const HAS_CONSTANTS: bool, T: Serialize + ?Sized>(value: &T) -> HashResult {
+    value.serialize(Hasher::<HAS_CONSTANTS>(0))
 }
 
 /// The hash of a compound value so far. The methods are inlined, so that names hash at compile time.
 #[derive(Clone, Copy)]
-struct Hasher(u64);
+struct Hasher<const HAS_CONSTANTS: bool>(u64);
 
-impl Hasher {
+impl<const HAS_CONSTANTS: bool> Hasher<HAS_CONSTANTS> {
     #[inline(always)]
     fn add_word(self, word: u64) -> Self {
         Self((self.0.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15))
@@ -31,21 +49,24 @@ impl Hasher {
 
     #[inline(always)]
     fn add_value<T: Serialize + ?Sized>(&mut self, value: &T) -> HashResult<()> {
-        *self = self.add_word(hash_schema(value)?);
+        *self = self.add_word(hash_schema::<HAS_CONSTANTS, T>(value)?);
         Ok(())
     }
 
     /// Adds to a collection, whose order may change when it is decoded.
     #[inline(always)]
     fn add_unordered<T: Serialize + ?Sized>(&mut self, role: &str, value: &T) -> HashResult<()> {
-        let element = Self(hash_schema(value)?).add_name(role);
+        let element = Self(hash_schema::<HAS_CONSTANTS, T>(value)?).add_name(role);
         self.0 = self.0.wrapping_add(element.0);
         Ok(())
     }
 
     #[inline(always)]
     fn wrap_value<T: Serialize + ?Sized>(self, name: &str, value: &T) -> HashResult {
-        Ok(self.add_name(name).add_word(hash_schema(value)?).0)
+        Ok(self
+            .add_name(name)
+            .add_word(hash_schema::<HAS_CONSTANTS, T>(value)?)
+            .0)
     }
 }
 
@@ -59,13 +80,13 @@ macro_rules! hash_name {
     )+};
 }
 
-impl From<Hasher> for u64 {
-    fn from(hasher: Hasher) -> u64 {
+impl<const HAS_CONSTANTS: bool> From<Hasher<HAS_CONSTANTS>> for u64 {
+    fn from(hasher: Hasher<HAS_CONSTANTS>) -> u64 {
         hasher.0
     }
 }
 
-impl ser::Serializer for Hasher {
+impl<const HAS_CONSTANTS: bool> ser::Serializer for Hasher<HAS_CONSTANTS> {
     type Ok = u64;
     type Error = serde::de::value::Error;
     type SerializeSeq = Self;
@@ -116,8 +137,11 @@ impl ser::Serializer for Hasher {
     }
 
     #[inline(always)]
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &str, value: &T) -> HashResult {
-        hash_schema(value)
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &str, value: &T) -> HashResult {
+        if HAS_CONSTANTS && name.starts_with(CONSTANT_PREFIX) {
+            return self.wrap_value(name, value);
+        }
+        hash_schema::<HAS_CONSTANTS, T>(value)
     }
 
     #[inline(always)]
@@ -140,7 +164,7 @@ impl ser::Serializer for Hasher {
 /// Implements the traits of compound values. Each method hashes one part with its expression.
 macro_rules! hash_parts {
     ($($trait:ident { $($method:ident($hasher:ident, $value:ident $(named $name:ident)?) = $body:expr;)+ })+) => {$(
-        impl ser::$trait for Hasher {
+        impl<const HAS_CONSTANTS: bool> ser::$trait for Hasher<HAS_CONSTANTS> {
             type Ok = u64;
             type Error = serde::de::value::Error;
 

@@ -43,20 +43,29 @@ mod typed {
         bincode::options().with_fixint_encoding()
     }
 
-    fn compute_schema_hash<T: Serialize>(value: &T) -> [u8; 8] {
-        hash_schema(value)
+    fn compute_schema_hash<const HAS_CONSTANTS: bool, T: Serialize>(value: &T) -> [u8; 8] {
+        hash_schema::<HAS_CONSTANTS, T>(value)
             .unwrap_or_else(|error| panic!("cannot encode a {}: {error}", type_name::<T>()))
             .to_le_bytes()
     }
 
     /// Returns the bytes that [`save`] stores: `value` in bincode, and the hash of its schema.
-    pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-        let bytes = create_codec().serialize(&(value, compute_schema_hash(value), MARKER));
+    /// Panics if [`decode`] would fail on them.
+    pub fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Vec<u8> {
+        let hash = compute_schema_hash::<true, T>(value);
+        let bytes = create_codec().serialize(&(value, hash, MARKER));
         let bytes =
             bytes.unwrap_or_else(|error| panic!("cannot encode a {}: {error}", type_name::<T>()));
         // An empty state lets its instance be deleted.
         if bytes.len() == 2 * MARKER.len() {
             return Vec::new();
+        }
+        if let Err(reason) = decode_value::<T>(&bytes) {
+            let name = type_name::<T>();
+            panic!(
+                "this {name} could not be loaded again: {reason}; bincode does not support \
+                 serde's skip_serializing_if, tag or untagged, or serde_json::Value"
+            );
         }
         bytes
     }
@@ -66,6 +75,10 @@ mod typed {
         if bytes.is_empty() {
             return Ok(T::default());
         }
+        decode_value(bytes)
+    }
+
+    fn decode_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
         let hashed = bytes
             .strip_suffix(&MARKER)
             .and_then(|rest| rest.split_last_chunk::<8>());
@@ -73,8 +86,11 @@ mod typed {
             .deserialize(hashed.map_or(bytes, |(encoded, _)| encoded))
             .map_err(|error| error.to_string())?;
         match hashed {
-            Some((_, hash)) if *hash != compute_schema_hash(&value) => {
-                Err("it was saved with other fields, variants or types".into())
+            Some((_, hash))
+                if *hash != compute_schema_hash::<true, T>(&value)
+                    && *hash != compute_schema_hash::<false, T>(&value) =>
+            {
+                Err("it was saved with other fields, variants, types or window sizes".into())
             }
             _ => Ok(value),
         }
@@ -94,8 +110,9 @@ mod typed {
         })
     }
 
-    /// Replaces the state with `value`. An encoding of more than [`super::MAX_SIZE`] bytes traps.
-    pub fn save<T: Serialize>(value: &T) {
+    /// Replaces the state with `value`. An encoding of more than [`super::MAX_SIZE`] bytes traps,
+    /// and so does one that [`load`] could not decode.
+    pub fn save<T: Serialize + DeserializeOwned>(value: &T) {
         let bytes = encode(value);
         super::resize(bytes.len());
         super::write(0, &bytes);

@@ -1,8 +1,10 @@
 #![cfg(feature = "serde")]
 
+use pawl::event_time::TumblingWindows;
 use pawl::state::{decode, encode};
 use serde::{de::DeserializeOwned, Deserialize, Serialize};
 use std::collections::HashMap;
+use std::panic::catch_unwind;
 
 macro_rules! declare_types {
     ($($item:item)+) => {
@@ -23,6 +25,9 @@ declare_types! {
     enum Door { #[default] Closed, Open }
     enum SwappedDoor { Open, #[default] Closed }
     enum AppendedMode { #[default] Parked, Driving(u32), Towed }
+    struct Crew { size: u8, #[serde(default, skip_serializing_if = "Option::is_none")] driver: Option<u8> }
+    #[serde(tag = "kind")] enum TaggedMode { #[default] Parked }
+    #[serde(untagged)] enum UntaggedMode { #[default] Parked, Driving(u32) }
 }
 
 const TANK: Tank = Tank {
@@ -30,7 +35,9 @@ const TANK: Tank = Tank {
     trip_count: 3,
 };
 
-fn is_decoded_as<T: Serialize + DeserializeOwned + Default>(value: &impl Serialize) -> bool {
+fn is_decoded_as<T: Serialize + DeserializeOwned + Default>(
+    value: &(impl Serialize + DeserializeOwned),
+) -> bool {
     decode::<T>(&encode(value)).is_ok()
 }
 
@@ -54,6 +61,42 @@ fn refuses_another_schema() {
         Door::Closed
     ]));
     assert!(!is_decoded_as::<InsertedMode>(&Mode::Driving(7)));
+}
+
+#[test]
+fn refuses_another_window_size() {
+    let mut hours = TumblingWindows::<u32, 3_600_000>::default();
+    *hours.get_or_open(5) += 1;
+
+    assert!(is_decoded_as::<TumblingWindows<u32, 3_600_000>>(&hours));
+    assert!(!is_decoded_as::<TumblingWindows<u32, 900_000>>(&hours));
+    assert!(!is_decoded_as::<
+        TumblingWindows<u32, { 3_600_000 + (1 << 32) }>,
+    >(&hours));
+}
+
+#[test]
+fn decodes_windows_that_were_stored_without_their_size() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct EarlierWindows {
+        closed_until: pawl::event_time::Watermark,
+        values_by_start: HashMap<i64, u32>,
+    }
+    let mut earlier = EarlierWindows::default();
+    earlier.values_by_start.insert(0, 7);
+
+    let mut windows: TumblingWindows<u32, 60_000> = decode(&encode(&earlier)).unwrap();
+    assert_eq!(*windows.get_or_open(5), 7);
+}
+
+#[test]
+fn refuses_to_encode_what_it_cannot_decode() {
+    let create_crew = |driver| Crew { size: 1, driver };
+
+    assert!(is_decoded_as::<Crew>(&create_crew(Some(2))));
+    assert!(catch_unwind(|| encode(&create_crew(None))).is_err());
+    assert!(catch_unwind(|| encode(&TaggedMode::Parked)).is_err());
+    assert!(catch_unwind(|| encode(&UntaggedMode::Driving(7))).is_err());
 }
 
 #[test]
