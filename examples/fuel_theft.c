@@ -14,6 +14,9 @@
 #define MAX_PARKED_STEP_METERS 50
 #define MIN_ZERO_SECONDS 60
 
+/* The earlier layout has the odometer in these units, modulo 65,536. */
+#define OLD_ODOMETER_UNIT_METERS 200
+
 enum { FUEL_THEFT, FUEL_UNEXPLAINED, CLOCK_FAULT, ALERT_KIND_COUNT };
 
 typedef struct {
@@ -59,6 +62,24 @@ static bool is_parked(const Entry *entry) {
   return entry->speed_kph < MIN_DRIVING_SPEED_KPH && entry->measurement > 0;
 }
 
+/* Subtracts the normal use of `meters`, and of the time since the previous entry. */
+static void subtract_use(Summary *summary, const Entry *entry, int64_t meters) {
+  /* A longer step earns no more idling, so that a clock which jumps ahead explains no loss. */
+  int64_t seconds = get_min(entry->time - summary->previous.time, MAX_STEP_SECONDS);
+  int64_t used = meters * MICROLITERS_PER_METER + seconds * MICROLITERS_PER_SECOND;
+  summary->expected_microliters = get_max(summary->expected_microliters - used, 0);
+  summary->parked_expected_microliters = get_max(summary->parked_expected_microliters - used, 0);
+}
+
+/* Subtracts the normal use since a converted state, whose previous entry has only a time and an old odometer. */
+static void apply_first_step(Summary *summary, const Entry *entry) {
+  /* The conversion of release 0.3.0 kept neither. */
+  if (summary->previous.time == 0) summary->expected_microliters = 0;
+  uint16_t unit_count =
+      entry->odometer_meters / OLD_ODOMETER_UNIT_METERS - summary->previous.odometer_meters / OLD_ODOMETER_UNIT_METERS;
+  subtract_use(summary, entry, (unit_count + 1) * OLD_ODOMETER_UNIT_METERS);
+}
+
 /* Subtracts the normal use since the previous entry. Returns whether the vehicle was parked throughout. */
 static bool apply_step(Summary *summary, const Entry *entry) {
   const Entry *previous = &summary->previous;
@@ -66,10 +87,7 @@ static bool apply_step(Summary *summary, const Entry *entry) {
   summary->alerts[CLOCK_FAULT] = (Alert){is_fault, entry->odometer_meters};
   int64_t seconds = entry->time - previous->time;
   int64_t meters = is_fault ? 0 : entry->odometer_meters - previous->odometer_meters;
-  /* A longer step earns no more idling, so that a clock which jumps ahead explains no loss. */
-  int64_t used = meters * MICROLITERS_PER_METER + get_min(seconds, MAX_STEP_SECONDS) * MICROLITERS_PER_SECOND;
-  summary->expected_microliters = get_max(summary->expected_microliters - used, 0);
-  summary->parked_expected_microliters = get_max(summary->parked_expected_microliters - used, 0);
+  subtract_use(summary, entry, meters);
   return !is_fault && seconds <= MAX_STEP_SECONDS && meters <= MAX_PARKED_STEP_METERS && is_parked(previous) &&
          is_parked(entry);
 }
@@ -98,6 +116,7 @@ static void compare_levels(Summary *summary) {
 static void apply_entry(Summary *summary, const Entry *entry) {
   __builtin_memset(summary->alerts, 0, sizeof summary->alerts);
   if (!accept_level(summary, entry)) return;
+  if (summary->level_count == 0) apply_first_step(summary, entry);
   if (summary->level_count == 0 || !apply_step(summary, entry)) {
     summary->parked_count = 0;
     summary->parked_expected_microliters = 0;
@@ -120,14 +139,16 @@ void on_message(void) {
 
 int32_t state_version(void) { return 2; }
 
-/* The earlier layout has no whole odometer, so the first step after it explains no use. */
 void on_upgrade(int32_t previous_state_version) {
   (void)previous_state_version;
   struct {
     uint32_t time;
     uint32_t unused[2];
     uint16_t expected_deciliters;
+    uint16_t odometer;
   } old;
   read_old_state(&old, sizeof old);
-  finish_upgrade(&(Summary){.expected_microliters = old.expected_deciliters * (MICROLITERS_PER_LITER / 10ll)}, old.time);
+  Summary summary = {.previous = {.time = old.time, .odometer_meters = old.odometer * OLD_ODOMETER_UNIT_METERS},
+                     .expected_microliters = old.expected_deciliters * (MICROLITERS_PER_LITER / 10ll)};
+  finish_upgrade(&summary, old.time);
 }

@@ -11,6 +11,9 @@ const MAX_STEP_SECONDS = 300;
 const MAX_PARKED_STEP_METERS = 50;
 const MIN_ZERO_SECONDS = 60;
 
+// The earlier layout has the odometer in these units, modulo 65,536.
+const OLD_ODOMETER_UNIT_METERS = 200;
+
 const INITIAL_SUMMARY = {
   previous: null,
   expectedMicroliters: 0,
@@ -28,6 +31,21 @@ function acceptLevel(summary, entry) {
 
 const isParked = (entry) => entry[SPEED] < MIN_DRIVING_SPEED_KPH && entry[MEASUREMENT] > 0;
 
+function subtractUse(summary, meters, seconds) {
+  const used = meters * MICROLITERS_PER_METER + Math.min(seconds, MAX_STEP_SECONDS) * MICROLITERS_PER_SECOND;
+  summary.expectedMicroliters = Math.max(summary.expectedMicroliters - used, 0);
+  summary.parkedExpectedMicroliters = Math.max(summary.parkedExpectedMicroliters - used, 0);
+}
+
+// Subtracts the normal use since a converted state. The conversion of release 0.3.0 kept no time and odometer.
+function applyFirstStep(summary, entry) {
+  if (!summary.converted) summary.expectedMicroliters = 0;
+  const { time = 0, odometer = 0 } = summary.converted ?? {};
+  const unitCount = (Math.floor(entry[ODOMETER] / OLD_ODOMETER_UNIT_METERS) - odometer) & 0xffff;
+  subtractUse(summary, (unitCount + 1) * OLD_ODOMETER_UNIT_METERS, (entry[TIME] - time) >>> 0);
+  summary.converted = undefined;
+}
+
 // Subtracts the normal use since the previous entry. Returns whether the vehicle was parked throughout.
 function applyStep(summary, entry, alerts) {
   const { previous } = summary;
@@ -35,9 +53,7 @@ function applyStep(summary, entry, alerts) {
   if (isFault) alerts.push(createAlert("clock_fault", entry, { odometer_meters: entry[ODOMETER] }));
   const seconds = entry[TIME] - previous[TIME];
   const meters = isFault ? 0 : entry[ODOMETER] - previous[ODOMETER];
-  const used = meters * MICROLITERS_PER_METER + Math.min(seconds, MAX_STEP_SECONDS) * MICROLITERS_PER_SECOND;
-  summary.expectedMicroliters = Math.max(summary.expectedMicroliters - used, 0);
-  summary.parkedExpectedMicroliters = Math.max(summary.parkedExpectedMicroliters - used, 0);
+  subtractUse(summary, meters, seconds);
   return !isFault && seconds <= MAX_STEP_SECONDS && meters <= MAX_PARKED_STEP_METERS && isParked(previous) && isParked(entry);
 }
 
@@ -48,7 +64,7 @@ function compareLevels(summary, entry, alerts) {
   const missing = (isTheft ? summary.parkedExpectedMicroliters : summary.expectedMicroliters) - highest;
   if (missing >= THRESHOLD_MICROLITERS) {
     const fields = { missing_liters: Math.floor(missing / MICROLITERS_PER_LITER) };
-    alerts.push(createAlert(isTheft ? "fuel_theft" : "fuel_unexplained", entry, fields));
+    alerts.unshift(createAlert(isTheft ? "fuel_theft" : "fuel_unexplained", entry, fields));
     summary.expectedMicroliters = summary.parkedExpectedMicroliters = 0;
   }
   summary.expectedMicroliters = Math.max(summary.expectedMicroliters, lowest);
@@ -61,6 +77,7 @@ function compareLevels(summary, entry, alerts) {
 function applyEntry(summary, entry) {
   const alerts = [];
   if (!acceptLevel(summary, entry)) return alerts;
+  if (!summary.previous) applyFirstStep(summary, entry);
   if (!summary.previous || !applyStep(summary, entry, alerts)) summary.parkedCount = summary.parkedExpectedMicroliters = 0;
   summary.previous = entry;
   summary.parkedCount++;
@@ -80,5 +97,6 @@ export const stateVersion = 2;
 
 export function onUpgrade(previousStateVersion, context) {
   const { live, liveSeconds } = context.state;
-  finishUpgrade(context, { expectedMicroliters: live.expectedDeciliters * MICROLITERS_PER_DECILITER }, liveSeconds);
+  const expectedMicroliters = live.expectedDeciliters * MICROLITERS_PER_DECILITER;
+  finishUpgrade(context, { expectedMicroliters, converted: { time: liveSeconds, odometer: live.odometer } }, liveSeconds);
 }

@@ -382,7 +382,7 @@ class DetectorExamplesTest {
       delimiter = '|',
       textBlock =
           """
-          FUEL_THEFT | fuel_unexplained | {"liveSeconds":1767237540,"live":{"expectedDeciliters":2030}}
+          FUEL_THEFT | fuel_unexplained | {"liveSeconds":1767237540,"live":{"expectedDeciliters":2030,"odometer":%d}}
           ROUTE_DEVIATION | route_deviation | {"liveSeconds":1767237540,"live":{"isOffRoute":false,"changeCount":0}}
           DRIVER_FATIGUE | driving_limit_uncertain | {"newestTimeSeconds":1767237540,"silenceTimeoutSeconds":9,"spans":[[1767225600,1767237540,1,0,1,0,9]]}
           """)
@@ -397,7 +397,8 @@ class DetectorExamplesTest {
       var instance = new SandboxInstance(GuestBinaries.readBenchmarkGuest(detector.getFileName()));
       reports.subList(0, 200).forEach(instance::send);
       if (isScript) {
-        instance.reset(scriptState.getBytes(UTF_8));
+        int odometer = GuestMath.getInt(reports.get(199), ODOMETER_OFFSET) / 200 & 0xffff;
+        instance.reset(scriptState.formatted(odometer).getBytes(UTF_8));
       }
       instance.upgrade(Examples.readDetector(detector, isScript));
       if (detector == DRIVER_FATIGUE) {
@@ -409,6 +410,42 @@ class DetectorExamplesTest {
       assertThat(instance.getTextOutputs())
           .map(DetectorExamplesTest::getAlertName)
           .containsExactly("rejected", name);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3760, ''", "3400, fuel_unexplained"})
+  void stepAcrossTheUpgradeExplainsTheFuelOfItsDistance(int deciliters, String expectedName)
+      throws Exception {
+    // The step has 80 km, and passes the wraparound of the earlier layout's odometer.
+    int odometerMeters = 200 * (2 * 65_536 - 100);
+    Trip trip = new Trip(10).setFuel(0, 5, 4000).setFuel(5, 5, deciliters).shiftTime(5, 5, 3600);
+    trip.mapInt(0, 5, ODOMETER_OFFSET, _ -> odometerMeters);
+    trip.mapInt(5, 5, ODOMETER_OFFSET, _ -> odometerMeters + 80_000);
+    String scriptState =
+        "{\"liveSeconds\":%d,\"live\":{\"expectedDeciliters\":4000,\"odometer\":65436}}"
+            .formatted(Trip.getTimeSeconds(4));
+    for (boolean isScript : new boolean[] {false, true}) {
+      var instance = new SandboxInstance(GuestBinaries.readBenchmarkGuest(FUEL_THEFT.getFileName()));
+      trip.reports.subList(0, 5).forEach(instance::send);
+      if (isScript) {
+        instance.reset(scriptState.getBytes(UTF_8));
+      }
+      instance.upgrade(Examples.readDetector(FUEL_THEFT, isScript));
+      trip.reports.subList(5, 10).forEach(instance::send);
+      assertThat(instance.getTextOutputs().stream().map(DetectorExamplesTest::getAlertName))
+          .isEqualTo(expectedName.isEmpty() ? List.of() : List.of(expectedName));
+    }
+  }
+
+  @Test
+  void bothFormsOrderTheAlertsOfOneReportAlike() throws Exception {
+    Trip trip = new Trip(8).setFuel(0, 5, 4000).setFuel(5, 3, 3000);
+    trip.mapInt(7, 1, ODOMETER_OFFSET, _ -> 0);
+    for (boolean isScript : new boolean[] {false, true}) {
+      assertThat(run(FUEL_THEFT, isScript, trip.reports).getTextOutputs())
+          .map(DetectorExamplesTest::getAlertName)
+          .containsExactly("fuel_unexplained", "clock_fault");
     }
   }
 }
