@@ -117,7 +117,8 @@ class ScriptStateTest {
 
   @Test
   void stateThatIsTooDeepToKeepASharedObjectThrows() throws InvalidModuleException {
-    String body = "state.list = state.last = {}; for (let i = 2; i < %d; i++) state.list = [state.list]";
+    String body =
+        "state.list = state.last = {}; for (let i = 2; i < %d; i++) state.list = [state.list]";
 
     assertThat(runBody(body.formatted(65))).hasMessageContaining("may have only 64 levels");
     assertThat(runBody(body.formatted(64) + "; state.time = new Date(0)")).isNull();

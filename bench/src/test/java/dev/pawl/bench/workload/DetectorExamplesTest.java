@@ -426,7 +426,8 @@ class DetectorExamplesTest {
         "{\"liveSeconds\":%d,\"live\":{\"expectedDeciliters\":4000,\"odometer\":65436}}"
             .formatted(Trip.getTimeSeconds(4));
     for (boolean isScript : new boolean[] {false, true}) {
-      var instance = new SandboxInstance(GuestBinaries.readBenchmarkGuest(FUEL_THEFT.getFileName()));
+      var instance =
+          new SandboxInstance(GuestBinaries.readBenchmarkGuest(FUEL_THEFT.getFileName()));
       trip.reports.subList(0, 5).forEach(instance::send);
       if (isScript) {
         instance.reset(scriptState.getBytes(UTF_8));

@@ -85,7 +85,8 @@ record ModuleUpload(byte[] binary, byte @Nullable [] config) {
     if (boundary.find()) {
       String delimiter = "--" + boundary.group(1);
       String text = new String(body, StandardCharsets.ISO_8859_1).stripTrailing();
-      long count = Pattern.compile(delimiter + "\r\n", Pattern.LITERAL).matcher(text).results().count();
+      long count =
+          Pattern.compile(delimiter + "\r\n", Pattern.LITERAL).matcher(text).results().count();
       if (text.endsWith("\r\n" + delimiter + "--") && count <= PART_NAMES.size()) {
         return count;
       }

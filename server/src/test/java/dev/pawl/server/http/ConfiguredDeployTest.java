@@ -29,7 +29,8 @@ class ConfiguredDeployTest extends HttpTestBase {
   void deployAndBacktestTakeAConfigurationWithTheModule() throws Exception {
     Caller caller = createTenant("forms");
 
-    assertThat(caller.callSuccessfully("PUT", "/modules/rule", createForm("{\"limit\":90}"), HEADERS))
+    assertThat(
+            caller.callSuccessfully("PUT", "/modules/rule", createForm("{\"limit\":90}"), HEADERS))
         .contains("\"version\":1", "\"config_bytes\":12");
     caller.callSuccessfully("POST", "/messages", "{\"key\": \"bus-7\", \"payload\": 1}");
 
