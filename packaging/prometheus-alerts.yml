@@ -1,4 +1,6 @@
-# Sample alert rules. Scrape /metrics of every node in a job named "pawl", with a cluster-wide token.
+# Sample alert rules. They need two jobs, each with a cluster-wide token of the role read:
+# - "pawl" scrapes /metrics of every node.
+# - "pawl-usage" scrapes /metrics/usage of one node, once a minute.
 groups:
   - name: pawl
     rules:
@@ -85,13 +87,33 @@ groups:
           severity: critical
         annotations:
           description: "The compiler on {{ $labels.instance }} has produced wrong machine code, and the node's log names the module. Set native-tier=false, and report the bug."
+      - alert: PawlCallbacksTrapping
+        expr: sum by (tenant_id) (rate(pawl_tenant_traps_total[5m])) > 1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          description: "Callbacks of tenant {{ $labels.tenant_id }} trap more than once a second. Run `pawl dead-letter list`, and roll the module back."
+      - alert: PawlRolloutStopped
+        expr: max by (tenant, stream, module) (pawl_rollout_stopped) > 0
+        labels:
+          severity: warning
+        annotations:
+          description: "The cluster has stopped the rollout of {{ $labels.tenant }}/{{ $labels.stream }}/{{ $labels.module }}. `pawl module stats` gives the reason."
+      - alert: PawlUsageMissing
+        expr: absent(up{job="pawl-usage"} == 1)
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          description: "The job pawl-usage has no sample of /metrics/usage, so the alerts for consumers and dead letters cannot fire."
       - alert: PawlConsumerLagging
         expr: pawl_subscription_lag_seconds > 300
         for: 5m
         labels:
           severity: warning
         annotations:
-          description: "Subscription {{ $labels.subscription }} {{ $labels.tenant }} {{ $labels.stream }} has left outputs uncommitted for 5 minutes. A full backlog stops its tenant's intake."
+          description: "Subscription {{ $labels.subscription }} {{ $labels.tenant }} {{ $labels.stream }} has left outputs uncommitted for 5 minutes. A full backlog stops its stream's intake."
       - alert: PawlDeadLettersGrowing
         expr: delta(pawl_usage_dead_letters[15m]) > 0
         labels:

@@ -5,4 +5,4 @@
 - **Cause:** The series exists only after a first backup.
 - **Fix:** The sample rule `PawlBackupMissing` fires once it has been absent for 26 hours.
 - **Cost:** It also fires below cluster version 5.
-- **Test:** `bin/test-packaging` runs `packaging/backup-alerts-test.yml` with `promtool`.
+- **Test:** `bin/test-packaging` runs `packaging/alerts-test.yml` with `promtool`.

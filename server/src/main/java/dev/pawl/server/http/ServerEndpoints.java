@@ -99,7 +99,18 @@ final class ServerEndpoints {
   }
 
   private void getMetrics(Exchange exchange) throws IOException {
-    binder.authenticate(exchange).principal().require(Principal.Role.READ, Principal.ALL_TENANTS);
+    try {
+      binder.authenticate(exchange).principal().require(Principal.Role.READ, Principal.ALL_TENANTS);
+    } catch (PawlException e) {
+      // Without a majority no token can be checked. /readyz tells anyone as much as this sample.
+      String sample =
+          e.getCode() == ErrorCode.UNAVAILABLE ? metrics.formatLeaderlessSample() : null;
+      if (sample == null) {
+        throw e;
+      }
+      exchange.respond(createMetricsResponse(sample));
+      return;
+    }
     exchange.respond(createMetricsResponse(metrics.formatSample()));
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -50,6 +51,7 @@ public final class Metrics {
   private final @Nullable TieredRuntime nativeTier;
   private final @Nullable CertificateValidity certificate;
   private final ReplicaEventLog eventLog;
+  private final Map<String, TenantRanking> rankingsByName = new ConcurrentHashMap<>();
 
   public Metrics(
       Node node,
@@ -197,10 +199,10 @@ public final class Metrics {
         text,
         tenantName,
         "counter",
-        help + ", for the " + MAX_TENANT_SERIES + " tenants with the most");
-    valuesByTenantId.entrySet().stream()
-        .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
-        .limit(MAX_TENANT_SERIES)
+        help + ", for the " + MAX_TENANT_SERIES + " tenants with the largest recent increase");
+    rankingsByName
+        .computeIfAbsent(name, _ -> new TenantRanking())
+        .selectBusiest(valuesByTenantId, MAX_TENANT_SERIES, System.nanoTime())
         .forEach(
             entry ->
                 writeValue(
@@ -256,6 +258,18 @@ public final class Metrics {
     writeValue(text, name + "_count", cumulativeCount);
   }
 
+  /** Returns only the count of replicas without a leader, or null if there is none. */
+  public @Nullable String formatLeaderlessSample() {
+    StringBuilder text = new StringBuilder();
+    return writeLeaderless(text, sampler.getStatuses()) > 0 ? text.toString() : null;
+  }
+
+  private static long writeLeaderless(StringBuilder text, List<ReplicaStatus> replicas) {
+    long count = replicas.stream().filter(replica -> replica.leaderId() == 0).count();
+    writeMetric(text, "replicas_leaderless", "Replicas that know no leader", count);
+    return count;
+  }
+
   private static void writeReplicas(StringBuilder text, List<ReplicaStatus> replicas) {
     List<ReplicaStatus.Follower> followers =
         replicas.stream().flatMap(replica -> replica.followers().stream()).toList();
@@ -270,11 +284,7 @@ public final class Metrics {
         "replicas_demoted",
         "Replicas that do not vote until they are promoted",
         replicas.stream().filter(ReplicaStatus::awaitsPromotion).count());
-    writeMetric(
-        text,
-        "replicas_leaderless",
-        "Replicas that know no leader",
-        replicas.stream().filter(replica -> replica.leaderId() == 0).count());
+    writeLeaderless(text, replicas);
     writeMetric(
         text,
         "followers_unresponsive",
