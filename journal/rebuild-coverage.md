@@ -29,4 +29,19 @@ A key that gets no instance keeps its dead letters, since only their outputs mat
 
 ## Cost
 
-A note takes about 14 bytes, and 8 more for each resolved input. Their dead letters are removed in one step.
+A note takes about 14 bytes, and 8 more for each resolved input. One key's dead letters are removed in one step, and charged as fuel.
+
+These times are of one key's rebuild in the engine's test fixture, with trivial guests, in the last of three rounds on a shared machine:
+
+| Inputs | That had trapped | Rebuild, ms | Longest turn, ms |
+|---|---|---|---|
+| 1,000 | None | 3 | 3 |
+| 1,000 | All | 6 to 11 | 4 to 9 |
+| 65,536 | None | 144 | 10 |
+| 65,536 | All, stored | 766 | 68 |
+| 65,536 | All, not yet flushed, and first in their queue | 396 | 73 |
+| 65,536 | All, not yet flushed, behind another dead letter | 657 | 392 |
+
+In the last case each removal copies a block of `RecentQueue`, on followers too. The case before it took 482 ms until the removal of a queue's first entry stopped copying. The limit of 65,536 for each instance bounds that turn.
+
+On one real node at cluster version 5, release 0.3.0 opened a log with a note, and replayed, backtested and rebuilt across it. This release then rebuilt across that rebuild. The state stayed right.

@@ -27,4 +27,4 @@ For history without such records, an overdue recorded timer shows a hold. Its de
 
 ## Cost
 
-Outside a hold, one lookup for each stream of an entry, and no byte. In a hold, a record of about 13 bytes.
+Outside a hold, one lookup for each stream of an entry, and no byte. In a hold, a record of about 13 bytes. The lookup was not timed.

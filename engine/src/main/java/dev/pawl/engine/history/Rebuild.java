@@ -49,6 +49,9 @@ final class Rebuild {
   private static final int RESULT_OVERHEAD_BYTES = 64;
   private static final int RESULTS_PER_STEP = 64;
 
+  /** The removal of a dead letter that is not yet stored may copy its block. */
+  private static final long FUEL_PER_REMOVAL = 2_000;
+
   private final PartitionState state;
   private final LeaderLog log;
   private final LeaderReadiness readiness;
@@ -247,6 +250,7 @@ final class Rebuild {
             instanceRequests.describe(key, rebuilt).etag(),
             deadLetters.size());
     log.appendDeadLetterRemovals(stream, deadLetters);
+    scheduler.chargeFuel(stream.tenant(), FUEL_PER_REMOVAL * deadLetters.size());
     return result;
   }
 

@@ -162,6 +162,8 @@ final class RecentQueue {
     Retained entry = cursor.readEntry();
     if (block.getCount() - block.findIndexAfter(removedSequence) == 1) {
       releaseBlock(blocks.remove(blockIndex));
+    } else if (blockIndex == 0 && entryIndex == block.findIndexAfter(removedSequence)) {
+      removedSequence = sequence; // Removals in order copy no block.
     } else {
       blocks.set(blockIndex, block.copyWithout(entryIndex));
     }
