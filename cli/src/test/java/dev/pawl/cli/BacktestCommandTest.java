@@ -116,6 +116,39 @@ class BacktestCommandTest extends ClientCommandsTestBase {
     assertThat(run("dead-letter", "list", stream, "--json").parseRows()).isEmpty();
   }
 
+  @Test
+  void sendersHistoryHidesTheMessagesToAnErasedKeyAndARemovedStream() throws IOException {
+    String sender = tenant + "/vehicles/rule";
+    String script =
+        """
+        export function onMessage(message, context) {
+          context.state.isSeen = true;
+          context.emit("alert");
+          for (const driver of ["ann", "bob"]) context.send("gps", driver, "of-" + driver);
+        }
+        """;
+    run("module", "deploy", sender, writeFile("sender.js", script).toString()).assertSuccess();
+    String input = writeFile("input.jsonl", "{\"key\": \"truck\", \"payload\": \"x\"}").toString();
+    run("send", tenant + "/vehicles", "--file", input).assertSuccess();
+    String outputId =
+        run("outputs", tenant + "/vehicles", "--json").parseRows().getFirst().get("id").asText();
+    String silent = writeFile("silent.js", "export function onMessage() {}").toString();
+    List<String[]> reads =
+        List.of(
+            new String[] {"module", "backtest", sender, silent, "--since", "1h"},
+            new String[] {"instance", "replay", sender, "truck", "--verbose"},
+            new String[] {"instance", "replay", sender, "--output-id", outputId});
+    assertThat(reads).allSatisfy(read -> assertThat(run(read).out()).contains("of-ann", "of-bob"));
+
+    run("key", "erase", stream, "ann").assertSuccess();
+
+    assertThat(reads)
+        .allSatisfy(read -> assertThat(run(read).out()).contains("of-bob").doesNotContain("ann"));
+    run("stream", "remove", stream).assertSuccess();
+    assertThat(reads)
+        .allSatisfy(read -> assertThat(run(read).out()).contains("alert").doesNotContain("bob"));
+  }
+
   /** On empty input, {@code jq -e} of release 1.6 succeeds, as this stand-in always does. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

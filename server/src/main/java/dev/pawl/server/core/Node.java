@@ -122,6 +122,7 @@ public final class Node {
                   resources.executor(),
                   ForwardBudget.getArrivalLimitBytes(engineConfig.memoryBudgetBytes())),
               new ChangeReporter(engine, controlExecutor, this::getControlLoop),
+              new HistoryRedactor(controlExecutor, this::getControlLoop),
               stageLatencies,
               eventLog));
     }

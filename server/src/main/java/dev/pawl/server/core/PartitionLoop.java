@@ -31,6 +31,7 @@ final class PartitionLoop implements NodeLoop {
   private final Reconciler reconciler;
   private final IntakeQueue intake;
   private final ChangeReporter changeReporter;
+  private final HistoryRedactor historyRedactor;
   private final StageSampler sampler;
   private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private final Counter cachedEntryBytes = new Counter();
@@ -48,6 +49,7 @@ final class PartitionLoop implements NodeLoop {
       LoopForwarding forwarding,
       IntakeQueue intake,
       ChangeReporter changeReporter,
+      HistoryRedactor historyRedactor,
       StageLatencies stageLatencies,
       ReplicaListener listener) {
     int nodeId = settings.spec().id();
@@ -57,6 +59,7 @@ final class PartitionLoop implements NodeLoop {
     this.forwarding = forwarding;
     this.intake = intake;
     this.changeReporter = changeReporter;
+    this.historyRedactor = historyRedactor;
     host =
         new ReplicaHost(
             nodeId,
@@ -173,7 +176,9 @@ final class PartitionLoop implements NodeLoop {
     } else if (Frames.getType(frame) == ForwardFrames.MESSAGES) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
     }
-    engine.onClientFrame(changeReporter.interceptChange(session, frame), frame);
+    engine.onClientFrame(
+        changeReporter.interceptChange(historyRedactor.interceptCall(session, frame), frame),
+        frame);
   }
 
   @Override
