@@ -7,7 +7,7 @@ const REPORT_INTERVAL_SECONDS = 30;
 // Engines' transcendental functions differ in the last bit, so rules round what they store or emit.
 function round(value, digitCount = 0) {
   const scale = 10 ** digitCount;
-  return Math.round(value * scale) / scale;
+  return Math.round(value * scale) / scale + 0; // A state would keep -0, which the oracle's JSON does not.
 }
 
 function toRadians(degrees) {
