@@ -28,6 +28,7 @@ import java.util.List;
  *     are down.
  * @param isDiskStalled whether a sync of its loop has been pending for five election timeouts
  * @param isStuck see {@link StateMachine#isStuck}
+ * @param applyLagMillis the estimated time to apply its log, or 0 if it keeps up
  */
 public record ReplicaStatus(
     int groupId,
@@ -51,7 +52,8 @@ public record ReplicaStatus(
     boolean isDiskStalled,
     boolean isCopyingHistory,
     boolean isStuck,
-    boolean isRestoringHistory) {
+    boolean isRestoringHistory,
+    long applyLagMillis) {
 
   /** Returns the newest history epoch of which the replica has heard. */
   public long getHistoryEpoch() {

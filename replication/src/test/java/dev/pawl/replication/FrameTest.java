@@ -77,6 +77,7 @@ class FrameTest {
           new VolumeStatus(true, false, 18, Long.MAX_VALUE),
           new Message.FreeSpaceReport(1L << 40),
           new Message.MemoryReport(500),
+          new Message.ApplyLag(700, true),
           new TimeoutNow(),
           new FetchRequest(List.of(POSITION)),
           new FetchResponse(new FetchRequest(List.of(POSITION)), List.of(new byte[] {7, 8})),

@@ -45,6 +45,7 @@ public final class HashChainMachine implements StateMachine {
   private long blockedIndex;
   private boolean isWaitingForStore;
   private boolean isApplyBlocked;
+  private long permittedEntryCount = Long.MAX_VALUE;
   private boolean isFlushBlocked;
   private boolean isLoaded;
   private boolean isWarmUpBlocked;
@@ -103,6 +104,12 @@ public final class HashChainMachine implements StateMachine {
     isApplyBlocked = isBlocked;
   }
 
+  /** From the first call on, each entry waits for a further call. */
+  void permitOneEntry() {
+    permittedEntryCount = 1;
+    replica.resumeApplying();
+  }
+
   public void setFlushBlocked(boolean isBlocked) {
     isFlushBlocked = isBlocked;
   }
@@ -158,10 +165,11 @@ public final class HashChainMachine implements StateMachine {
       isWaitingForStore = true;
       replica.getStore().read(view -> false, isWaiting -> isWaitingForStore = isWaiting);
     }
-    if (isWaitingForStore || isApplyBlocked) {
+    if (isWaitingForStore || isApplyBlocked || permittedEntryCount == 0) {
       return false;
     }
     blockedIndex = 0;
+    permittedEntryCount--;
     lastCommandIndex = index;
     WireReader reader = new WireReader(payload);
     require(reader.readLong() == hash, "entry " + index + " was proposed on another state");

@@ -143,7 +143,13 @@ public enum ClusterFeature {
   ERASABLE_RESULTS(6),
 
   /** Partitions note removals, and the removals and erasures that a loss undoes are repeated. */
-  LASTING_REMOVALS(6);
+  LASTING_REMOVALS(6),
+
+  /** A follower tells its leader how far it lags in applying. */
+  APPLY_LAG_REPORTS(6),
+
+  /** Forwarded messages pass through a third node while their leaders' link gets no answer. */
+  RELAYED_FORWARDS(6);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

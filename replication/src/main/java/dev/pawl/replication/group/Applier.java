@@ -37,6 +37,7 @@ final class Applier implements Replica {
   private final ReplicaLog log;
   private final LogCursor cursor;
   private final Flusher flusher;
+  private final ApplyBacklog backlog;
   private final CommitGate gate = new CommitGate();
   private final StoreReader store = this::readStore;
   private final StateMachine stateMachine;
@@ -71,6 +72,7 @@ final class Applier implements Replica {
     log = group.log;
     cursor = new LogCursor(group, group.host.chunkBytes);
     flusher = new Flusher(group);
+    backlog = new ApplyBacklog(group.host, log);
     appliedIndex = log.getStoredCut().position().index();
     unresolvedCount = appliedIndex - log.getStoredCut().releasableIndex();
     hasLostReferences = log.getStoredCut().isSalvaged();
@@ -99,8 +101,15 @@ final class Applier implements Replica {
     return stateMachine.isStuck();
   }
 
+  ApplyBacklog getBacklog() {
+    return backlog;
+  }
+
+  /** The bound is above a handover's, so that its target does not hand back. */
   boolean hasAppliedRecentEntries() {
-    return log.getCommitIndex() - appliedIndex <= MAX_UNAPPLIED_COUNT;
+    return backlog.getLagMillis() > 0
+        ? backlog.getLagMillis() <= ApplyBacklog.getMaxLagMillis(group.host) * 3 / 2
+        : log.getCommitIndex() - appliedIndex <= MAX_UNAPPLIED_COUNT;
   }
 
   boolean isIdle() {
@@ -422,6 +431,7 @@ final class Applier implements Replica {
               .formatted(entry.index(), group.id, entry.type()));
     }
     flusher.onApplied(entry);
+    backlog.onApplied(entry);
   }
 
   private void flushIfDue() {

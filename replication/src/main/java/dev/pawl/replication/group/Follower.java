@@ -1,5 +1,6 @@
 package dev.pawl.replication.group;
 
+import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.log.ReplicaLog;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.transport.Envelope;
@@ -34,6 +35,8 @@ final class Follower {
   private long reportedIndex;
   private boolean hasReportedNormal;
   private boolean hasReportedLow;
+  private ApplyLag reportedLag = ApplyLag.NONE;
+  private boolean isLagReportDue;
   private boolean isResponseDue;
   private boolean isIdle;
   private boolean isKeepAliveResponseDue;
@@ -86,6 +89,7 @@ final class Follower {
       send(new VolumeStatus(isFull, isExhausted, group.store.getSizeBytes(), tenantLimitBytes));
     }
     hasReportedLow = isLow;
+    isLagReportDue = reportedLag.lagMillis() > 0;
     reportFreeSpace();
   }
 
@@ -176,6 +180,18 @@ final class Follower {
       isResponseDue = false;
       reportedIndex = matchIndex;
       hasReportedNormal = isNormal;
+    }
+    reportApplyLag(applier.getBacklog());
+  }
+
+  private void reportApplyLag(ApplyBacklog backlog) {
+    if (group.host.isApplyLagReportEnabled
+        && (isLagReportDue
+            || backlog.isPauseRequested() != reportedLag.isPauseRequested()
+            || (backlog.getLagMillis() > 0) != (reportedLag.lagMillis() > 0))) {
+      isLagReportDue = false;
+      reportedLag = new ApplyLag(backlog.getLagMillis(), backlog.isPauseRequested());
+      send(reportedLag);
     }
   }
 

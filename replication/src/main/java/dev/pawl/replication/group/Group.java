@@ -238,6 +238,7 @@ public final class Group extends LocalReplica {
           AppendRejected _,
           KeepAliveResponse _,
           VolumeStatus _,
+          Message.ApplyLag _,
           SnapshotResponse _,
           FetchResponse _ -> {
         if (leader != null && envelope.term() == getTerm()) {
@@ -337,6 +338,7 @@ public final class Group extends LocalReplica {
     if (isClosed) {
       return;
     }
+    current.getBacklog().update(current.getAppliedIndex());
     long unneededIndex = Math.min(current.getAppliedIndex(), log.getRecentDemotionIndex());
     if (leader != null) {
       leader.process();
@@ -484,7 +486,8 @@ public final class Group extends LocalReplica {
         host.walSyncer.getPendingNanos() >= host.maxStallNanos,
         historyCopy.isPending(),
         isStuck(),
-        historyCopy.isRestoring());
+        historyCopy.isRestoring(),
+        applier == null ? 0 : applier.getBacklog().getLagMillis());
   }
 
   public void close() {

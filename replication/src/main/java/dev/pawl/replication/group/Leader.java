@@ -1,5 +1,7 @@
 package dev.pawl.replication.group;
 
+import java.util.Comparator;
+import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.EntryTypes;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus;
@@ -49,6 +51,7 @@ public final class Leader {
 
   private long confirmationRound;
   private boolean isConfirmationDue;
+  private boolean isAwaitingApply;
   private boolean hasQuorumWithSpace = true;
   private long tenantLimitBytes = Long.MAX_VALUE;
 
@@ -114,6 +117,7 @@ public final class Leader {
     return uncommitted.hasRoom(host.cachedBytes - host.config.entryCacheBytes())
         && host.walSyncer.hasRoomToPropose()
         && !handover.isInProgress()
+        && !isAwaitingApply
         && hasSpace();
   }
 
@@ -254,7 +258,7 @@ public final class Leader {
   }
 
   public boolean hasAppliedRecentEntries(int nodeId) {
-    return matches(nodeId, it -> it.getUnappliedCount() <= Applier.MAX_UNAPPLIED_COUNT);
+    return matches(nodeId, Replicator::hasAppliedRecentEntries);
   }
 
   public boolean isWarm(int nodeId) {
@@ -345,10 +349,12 @@ public final class Leader {
     if (deferral != null) {
       deferral.process();
     }
+    boolean hasPauseRequest = false;
     boolean hasFullFollower = false;
     long localLimitBytes = host.storage.getTenantLimitBytes();
     boolean hasLowVolume = localLimitBytes != Long.MAX_VALUE;
     for (Replicator replicator : replicatorsByNodeId.values()) {
+      hasPauseRequest |= replicator.getApplyLag().isPauseRequested();
       hasFullFollower |= replicator.isVolumeFull();
       hasLowVolume |= replicator.isVolumeLow();
       replicator.setPaused(
@@ -362,12 +368,28 @@ public final class Leader {
               : deferral.getLastSendableIndex(replicator);
       replicator.process(confirmationRound, lastIndex);
     }
+    isAwaitingApply = hasPauseRequest && isPauseRequestedBySuccessor();
     hasQuorumWithSpace = !hasFullFollower || hasQuorumWithout(Replicator::isVolumeFull);
     tenantLimitBytes =
         hasLowVolume
             ? getQuorumValue(localLimitBytes, Replicator::getTenantLimitBytes)
             : Long.MAX_VALUE;
     fetcher.process();
+  }
+
+  /**
+   * Only the voter that could lead soonest counts, so a slow follower gates nothing. None does if
+   * the others could not elect it.
+   */
+  private boolean isPauseRequestedBySuccessor() {
+    Membership membership = log.getMembership();
+    return membership.hasQuorum(id -> id != host.nodeId && isNormal(id) && isResponsive(id))
+        && replicatorsByNodeId.values().stream()
+            .filter(it -> membership.isVoter(it.nodeId) && isCaughtUp(it.nodeId))
+            .map(Replicator::getApplyLag)
+            .min(Comparator.comparingLong(ApplyLag::lagMillis))
+            .filter(ApplyLag::isPauseRequested)
+            .isPresent();
   }
 
   /** Returns the last entry that no follower needs from the cache. */

@@ -1,5 +1,6 @@
 package dev.pawl.replication.group;
 
+import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.log.EntryCache;
 import dev.pawl.replication.log.ReplicaLog;
@@ -78,6 +79,8 @@ public final class Replicator {
   private long bootId = Envelope.UNKNOWN_BOOT;
   private long matchIndex;
   private long unappliedCount;
+  private ApplyLag applyLag = ApplyLag.NONE;
+  private long applyLagExpiryNanos;
   private long confirmedRound;
   private boolean isNormal;
   private boolean isWarm;
@@ -109,8 +112,14 @@ public final class Replicator {
     return isStreaming() ? nextIndex - 1 : matchIndex;
   }
 
-  long getUnappliedCount() {
-    return unappliedCount;
+  ApplyLag getApplyLag() {
+    return applyLag;
+  }
+
+  boolean hasAppliedRecentEntries() {
+    return applyLag.lagMillis() > 0
+        ? applyLag.lagMillis() <= ApplyBacklog.getMaxLagMillis(host)
+        : unappliedCount <= Applier.MAX_UNAPPLIED_COUNT;
   }
 
   long getConfirmedRound() {
@@ -177,6 +186,7 @@ public final class Replicator {
         && matchIndex == log.getLastIndex()
         && sentCommitIndex == matchIndex
         && unappliedCount == 0
+        && applyLag.lagMillis() == 0
         && confirmedRound == confirmationRound
         && getSilenceNanos() < host.electionTimeoutNanos / 2;
   }
@@ -210,6 +220,9 @@ public final class Replicator {
 
   void onHeartbeatInterval() {
     isHeartbeatDue = true;
+    if (host.getNowNanos() >= applyLagExpiryNanos) {
+      applyLag = ApplyLag.NONE;
+    }
     if (host.getNowNanos() >= fullVolumeExpiryNanos) {
       fullVolume = null;
       tenantLimitBytes = Long.MAX_VALUE;
@@ -234,8 +247,8 @@ public final class Replicator {
   }
 
   void onResponse(Envelope envelope) {
-    // A volume's status is unsolicited, so it does not show that the follower hears this leader.
-    if (!(envelope.message() instanceof VolumeStatus)) {
+    // A report is unsolicited, so it does not show that the follower hears this leader.
+    if (!(envelope.message() instanceof VolumeStatus || envelope.message() instanceof ApplyLag)) {
       lastResponseNanos = host.getNowNanos();
     }
     if (envelope.senderBootId() != bootId) {
@@ -247,6 +260,9 @@ public final class Replicator {
       onRejected(rejected);
     } else if (envelope.message() instanceof VolumeStatus report) {
       onVolumeStatus(report);
+    } else if (envelope.message() instanceof ApplyLag report) {
+      applyLag = report;
+      applyLagExpiryNanos = host.getNowNanos() + host.electionTimeoutNanos;
     } else if (envelope.message() instanceof SnapshotResponse response && snapshotSender != null) {
       snapshotSender.onResponse(response);
     }
@@ -306,6 +322,7 @@ public final class Replicator {
     bootId = newBootId;
     matchIndex = 0;
     unappliedCount = 0;
+    applyLag = ApplyLag.NONE;
     timedRound = 0;
     confirmedRound = 0;
     isNormal = false;

@@ -298,6 +298,11 @@ public final class ReplicaHost {
     context.isFreeSpaceReportEnabled = isEnabled;
   }
 
+  /** Sets whether followers report their lag in applying, which is off by default. */
+  public void setApplyLagReportEnabled(boolean isEnabled) {
+    context.isApplyLagReportEnabled = isEnabled;
+  }
+
   /**
    * Begins a planned stop, which lasts until the process exits: the replicas hand over their
    * leaderships, and their leaders demote them. Idempotent.

@@ -63,6 +63,7 @@ public final class HostContext {
 
   public boolean isFreeSpaceReportEnabled;
 
+  public boolean isApplyLagReportEnabled;
   public LongSupplier memoryLimitPermille = () -> Long.MAX_VALUE;
 
   /** False while the cluster may have a node that cannot load a salvaged store. */

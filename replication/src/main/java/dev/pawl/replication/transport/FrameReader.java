@@ -143,6 +143,7 @@ public final class FrameReader {
               fields.readBoolean(), fields.readBoolean(), readNonNegative(), readNonNegative());
       case FrameWriter.FREE_SPACE_REPORT -> new Message.FreeSpaceReport(readNonNegative());
       case FrameWriter.MEMORY_REPORT -> new Message.MemoryReport(readNonNegative());
+      case FrameWriter.APPLY_LAG -> new Message.ApplyLag(readNonNegative(), fields.readBoolean());
       case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
       case FrameWriter.FETCH_REQUEST -> readFetchRequest();
       case FrameWriter.FETCH_RESPONSE ->

@@ -67,6 +67,7 @@ public final class FrameWriter {
   static final int LINEAGE_RESET = 28;
   static final int BOUNDED_VOTE_RESPONSE = 29;
   static final int SNAPSHOT_HISTORY_REQUEST = 30;
+  static final int APPLY_LAG = 31;
 
   /** In place of the time of an empty chunk of history. */
   static final long COMPLETE_HISTORY_MARK = 1;
@@ -196,6 +197,8 @@ public final class FrameWriter {
           fields.writeByte(FREE_SPACE_REPORT).writeVarint(report.freeBytes());
       case Message.MemoryReport report ->
           fields.writeByte(MEMORY_REPORT).writeVarint(report.limitPermille());
+      case Message.ApplyLag lag ->
+          fields.writeByte(APPLY_LAG).writeVarint(lag.lagMillis()).writeBoolean(lag.isPauseRequested());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
       case FetchRequest request -> {
         fields.writeByte(FETCH_REQUEST);

@@ -184,6 +184,14 @@ public sealed interface Message {
   /** Sent while a follower's memory is low; see {@link Replica#getMemoryLimitPermille}. */
   record MemoryReport(long limitPermille) implements Message {}
 
+  /**
+   * A follower sends this at each heartbeat while it lags in applying, and at each change of {@code
+   * isPauseRequested}. A lag of 0 withdraws it. See {@link dev.pawl.replication.group.ApplyBacklog}.
+   */
+  record ApplyLag(long lagMillis, boolean isPauseRequested) implements Message {
+    public static final ApplyLag NONE = new ApplyLag(0, false);
+  }
+
   /** Asks for one or more commands with their inputs, newest first. */
   record FetchRequest(List<LogPosition> positions) implements Message {}
 

@@ -143,6 +143,7 @@ final class PartitionLoop implements NodeLoop {
 
   void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
     forwarding.setCatalog(catalog);
+    host.setApplyLagReportEnabled(catalog.isEnabled(ClusterFeature.APPLY_LAG_REPORTS));
     if (catalog.isEnabled(ClusterFeature.MEMORY_REPORTS)) {
       host.enableMemoryReports(engine.getMemory()::getTenantLimitPermille);
     }

@@ -295,6 +295,11 @@ public final class Metrics {
         "follower_max_lag_entries",
         "The largest lag behind one of this node's leaders",
         followers.stream().mapToLong(ReplicaStatus.Follower::lagEntryCount).max().orElse(0));
+    writeMetric(
+        text,
+        "replica_max_apply_lag_seconds",
+        "The longest time that one of this node's replicas would need to apply its log",
+        replicas.stream().mapToLong(ReplicaStatus::applyLagMillis).max().orElse(0) / 1e3);
   }
 
   public boolean isVolumeFull() {
