@@ -180,6 +180,10 @@ public final class Group extends LocalReplica {
     return applier != null && !(applier.pollWarm() && applier.hasAppliedRecentEntries());
   }
 
+  boolean isReceivingSnapshot() {
+    return snapshotReceiver.isInProgress();
+  }
+
   public boolean isStuck() {
     return applier != null && applier.isStuck();
   }
@@ -271,6 +275,7 @@ public final class Group extends LocalReplica {
     recovery.onHeartbeatInterval();
     lineages.onHeartbeatInterval();
     rebuildPoll.onHeartbeatInterval();
+    snapshotReceiver.onHeartbeatInterval();
     historyCopy.onHeartbeatInterval();
     if (applier != null) {
       applier.onHeartbeatInterval();

@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Stages the snapshots of one term's leader. Nothing changes until the last chunk has arrived. */
 public final class SnapshotReceiver {
+  /** A sender repeats its chunk once per election timeout, but may wait for its own disk. */
+  private static final long MAX_SILENCE_IN_ELECTION_TIMEOUTS = 60;
+
   private final LocalReplica group;
   private SnapshotStore.@Nullable SnapshotSink sink;
   private long transferId;
   private long nextSequence;
+  private long lastChunkNanos;
   private boolean isWriting;
 
   public SnapshotReceiver(LocalReplica group) {
@@ -22,6 +26,7 @@ public final class SnapshotReceiver {
 
   /** {@code verifiedIndex} is how far the log is known to equal this leader's. */
   public void onChunk(Envelope envelope, SnapshotChunk chunk, long verifiedIndex) {
+    lastChunkNanos = group.host.getNowNanos();
     boolean isNeeded = isNeeded(chunk, verifiedIndex);
     if (!isNeeded || chunk.rows().isEmpty()) {
       group.onSnapshotRequestAnswered();
@@ -41,6 +46,24 @@ public final class SnapshotReceiver {
       respond(envelope, chunk, true);
     } else if (!isWriting) {
       stageChunk(sink, envelope, chunk);
+    }
+  }
+
+  public boolean isInProgress() {
+    return sink != null;
+  }
+
+  /** Frees the space of a transfer that has ended. A full node may get no other to replace it. */
+  public void onHeartbeatInterval() {
+    if (sink == null) {
+      return;
+    }
+    long timeoutNanos =
+        group.host.storage.hasFreeSpace()
+            ? MAX_SILENCE_IN_ELECTION_TIMEOUTS * group.host.electionTimeoutNanos
+            : group.host.maxStallNanos;
+    if (group.host.getNowNanos() - lastChunkNanos >= timeoutNanos) {
+      abort();
     }
   }
 

@@ -140,13 +140,21 @@ final class GroupRuns {
     return reclaimWriteCount.get() > 0;
   }
 
-  /** Returns whether a snapshot may be staged up to {@code runBytes} now. */
-  boolean canStageSnapshot(long runBytes) throws IOException {
-    if (isAbandoned() || files.canExtendRun(runBytes, isDeletionExpected())) {
+  /** Returns whether {@code snapshot} may be staged up to {@code runBytes} now. */
+  boolean canStageSnapshot(Object snapshot, long runBytes) throws IOException {
+    StagedSnapshots staged = files.getStagedSnapshots();
+    boolean isShrinking = isDeletionExpected();
+    boolean hasSpace = isAbandoned() || files.canExtendRun(runBytes, isShrinking);
+    if (!isAbandoned() && !isShrinking && !staged.tryGrow(snapshot, runBytes, files.isSpaceLow())) {
+      return false;
+    }
+    if (hasSpace) {
       blocksInstall = false;
       return true;
     }
-    if (isDeletionExpected() && !blocksInstall && getSizeBytes() > runBytes) {
+    if ((isShrinking || staged.reportLackOfSpace(snapshot))
+        && !blocksInstall
+        && getSizeBytes() > runBytes) {
       blocksInstall = files.tryAcquireDiscardPermit();
     }
     return false;
@@ -156,7 +164,7 @@ final class GroupRuns {
     return getRuns().stream().mapToLong(Run::getSizeBytes).sum();
   }
 
-  /** Returns whether these runs take the space that a snapshot with fewer rows needs. */
+  /** Returns whether these runs take the space that a snapshot needs. */
   boolean blocksInstall() {
     return blocksInstall;
   }

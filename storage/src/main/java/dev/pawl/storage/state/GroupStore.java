@@ -223,7 +223,7 @@ final class GroupStore implements SnapshotStore {
       long runBytes = stagedBytes;
       executor.submitWhenReady(
           Pool.WRITE,
-          () -> isAborted || group.canStageSnapshot(runBytes),
+          () -> isAborted || group.canStageSnapshot(this, runBytes),
           () -> {
             if (isAborted || group.isAbandoned()) {
               return;
@@ -246,6 +246,7 @@ final class GroupStore implements SnapshotStore {
       try (writer) {
         group.install(writer.finish());
       }
+      files.getStagedSnapshots().remove(this, /* isInstalled= */ true);
       committer.addCallback(() -> loop.execute(onDurable));
       committer.requestCommit();
     }
@@ -262,6 +263,7 @@ final class GroupStore implements SnapshotStore {
           () -> {
             group.onInstallEnded();
             writer.close();
+            files.getStagedSnapshots().remove(this, /* isInstalled= */ false);
           });
     }
 

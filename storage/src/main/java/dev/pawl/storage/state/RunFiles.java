@@ -51,7 +51,7 @@ final class RunFiles {
   private static final double MAX_SIZE_RATIO = 1.5;
 
   /** A run of at most this size, such as a deletion's, may use the last of the volume. */
-  private static final long SMALL_RUN_BYTES = 256 << 10;
+  static final long SMALL_RUN_BYTES = 256 << 10;
 
   private static final long NO_DEADLINE = Long.MAX_VALUE;
   private static final double MAX_SPARE_FRACTION = 0.2;
@@ -92,6 +92,7 @@ final class RunFiles {
 
   private final Path directory;
   private final Volume volume;
+  private final StagedSnapshots stagedSnapshots = new StagedSnapshots();
   private final DamageCounter damageCounter;
   private final FileSystem files;
   private final Clock clock;
@@ -256,6 +257,10 @@ final class RunFiles {
   boolean canExtendRun(long runBytes, boolean isReclaiming) throws IOException {
     long maxBytes = isReclaiming ? getMaxReclaimRunBytes() : getMaxRunBytes();
     return runBytes <= SMALL_RUN_BYTES || maxBytes > SMALL_RUN_BYTES;
+  }
+
+  StagedSnapshots getStagedSnapshots() {
+    return stagedSnapshots;
   }
 
   /** Lets one group at a time discard its runs, since that may free enough for the others. */
