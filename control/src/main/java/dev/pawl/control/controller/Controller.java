@@ -391,7 +391,11 @@ public final class Controller {
         .forEach(counts::add);
     for (Assignment assignment :
         misplaced.stream().sorted(Comparator.comparing(this::isTargetUp)).toList()) {
-      boolean isRepair = !isTargetUp(assignment);
+      // A new replica may never catch up on a node that is being drained for that reason.
+      boolean isRepair =
+          !isTargetUp(assignment)
+              || subtract(assignment.target(), assignment.settled()).stream()
+                  .anyMatch(id -> requireNonNull(nodesById.get(id)).isEvicted());
       if (!canProgress(assignment) || !(isRepair || assignment.isFinished())) {
         continue;
       }

@@ -1,5 +1,9 @@
 package dev.pawl.server.core;
 
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -64,6 +68,43 @@ class FullVolumeRecoveryTest {
         .isNotIn(0, leaderId);
   }
 
+  /** One of several snapshots fits beside the outdated rows, and a single large one does not. */
+  @ParameterizedTest
+  @CsvSource({"4, 160", "1, 110"})
+  void returningNodeInstallsSnapshotsThatDoNotFitTogether(int partitionCount, int freeMib) {
+    TestCluster cluster = TestCluster.createHealthy(3, partitionCount);
+    writeStates(cluster, "large", 160);
+    TestStream stream = new TestStream(cluster, "large", "s", LARGE_STATE_WAT);
+    cluster.kill(3);
+    for (int round = 0; round < 20; round++) {
+      cluster.events.runFor(3_000);
+      stream.setSource("round-" + round);
+      assertThat(stream.sendMessages(0, createKeys(0, 40), TestStream.LARGE_PAYLOAD)).isEqualTo(40);
+    }
+
+    cluster.getDisk(3).setFreeBytes(freeMib * MIB);
+    cluster.start(3);
+    cluster.events.runFor(120_000);
+
+    assertThat(cluster.waitUntil(_ -> true).isEveryReplicaNormal()).isTrue();
+  }
+
+  @Test
+  void nodeWhoseVolumeHasNoRoomForItsNewReplicasIsRemoved() {
+    TestCluster cluster = TestCluster.createHealthy(3, 4);
+    writeStates(cluster, "tenant", 8);
+    cluster.start(4);
+    cluster.events.runFor(1_000);
+    cluster.getDisk(4).setFreeBytes(6 * MIB);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
+    cluster.events.runFor(20_000);
+    assertThat(cluster.waitUntil(_ -> true).movingPartitionCount()).isPositive();
+
+    cluster.callCatalog(new RemoveNodes(List.of(4)));
+
+    cluster.waitUntil(status -> status.members().size() == 3 && status.isHealthy());
+  }
+
   /** Returns the id of the follower. */
   private static int removeTenantBesideFullFollower(TestCluster cluster) {
     writeStates(cluster, "removed", 72);
@@ -102,7 +143,8 @@ class FullVolumeRecoveryTest {
   private static void writeStates(TestCluster cluster, String tenant, int sizeMib) {
     TestStream stream = new TestStream(cluster, tenant, "s", LARGE_STATE_WAT);
     for (int index = 0; index < sizeMib * STATES_PER_MIB; index += STATES_PER_MIB) {
-      assertThat(stream.sendMessages(index, createKeys(index, STATES_PER_MIB), ""))
+      stream.setSource("source-" + index);
+      assertThat(stream.sendMessages(0, createKeys(index, STATES_PER_MIB), ""))
           .isEqualTo(STATES_PER_MIB);
     }
     cluster.events.runFor(60_000);
