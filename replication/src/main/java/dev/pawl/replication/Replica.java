@@ -23,7 +23,8 @@ public interface Replica {
 
   /**
    * Returns whether the leader should start new work: its window of uncommitted entries has room,
-   * the volume has space, a follower keeps up in applying, and it is not handing over. {@link #propose} succeeds regardless.
+   * the volume has space, a follower keeps up in applying, and it is not handing over. {@link
+   * #propose} succeeds regardless.
    */
   boolean hasCapacity();
 

@@ -103,7 +103,8 @@ class ApplyLagTest {
 
     leader.getHost().prepareStop();
 
-    cluster.waitUntil("a follower leads", () -> preferred.isLeading(GROUP) || other.isLeading(GROUP));
+    cluster.waitUntil(
+        "a follower leads", () -> preferred.isLeading(GROUP) || other.isLeading(GROUP));
     assertThat(checker.getUnknownOutcomeCount()).isZero();
   }
 

@@ -12,6 +12,8 @@ import java.util.Arrays;
  * MESSAGES  as in a SEND frame. A message's source id is its outbox's id, its epoch is its hop
  *           count, and its checksum is {@link #IN_CYCLE} or 0
  * ANSWER    a FAILURE frame, or a SEND_RESULT frame with any number of outcomes
+ * RELAYED   either of them, on its way through a third node. The header has its group, and the
+ *           ids of its sending and receiving nodes in the halves of the request id
  * outcome:  | outbox id | destination stream | sequence | is applied u8 |
  *           | count, then the ids of the outboxes that a refused message waits for |
  * </pre>
@@ -21,6 +23,7 @@ import java.util.Arrays;
  */
 public final class ForwardFrames {
   // No client frame has these types, and no replication frame starts with them.
+  public static final int RELAYED = 0x7d;
   public static final int MESSAGES = 0x7e;
   public static final int ANSWER = 0x7f;
 
@@ -33,7 +36,8 @@ public final class ForwardFrames {
 
   public static boolean isForwardFrame(byte[] frame) {
     return frame.length >= Frames.HEADER_BYTES
-        && (Frames.getType(frame) == MESSAGES || Frames.getType(frame) == ANSWER);
+        && Frames.getType(frame) >= RELAYED
+        && Frames.getType(frame) <= ANSWER;
   }
 
   public static int getSendingPartition(byte[] frame) {
@@ -44,6 +48,25 @@ public final class ForwardFrames {
     WireWriter writer = new WireWriter(Frames.HEADER_BYTES + answer.length);
     Frames.writeHeader(writer, ANSWER, Frames.getGroupId(answer), getSendingPartition(answer));
     return writer.writeRaw(answer, 0, answer.length).toByteArray();
+  }
+
+  public static byte[] encodeRelayed(int senderId, int receiverId, byte[] frame) {
+    WireWriter writer = new WireWriter(Frames.HEADER_BYTES + frame.length);
+    long nodeIds = ((long) senderId << Integer.SIZE) | receiverId;
+    Frames.writeHeader(writer, RELAYED, nodeIds, Frames.getGroupId(frame));
+    return writer.writeRaw(frame, 0, frame.length).toByteArray();
+  }
+
+  public static int getSenderId(byte[] relayed) {
+    return (int) (Frames.getRequestId(relayed) >>> Integer.SIZE);
+  }
+
+  public static int getReceiverId(byte[] relayed) {
+    return (int) Frames.getRequestId(relayed);
+  }
+
+  public static byte[] decodeRelayed(byte[] relayed) {
+    return decodeAnswer(relayed);
   }
 
   public static byte[] decodeAnswer(byte[] frame) {

@@ -1,9 +1,9 @@
 package dev.pawl.replication.group;
 
-import java.util.concurrent.TimeUnit;
 import dev.pawl.replication.log.ReplicaLog;
 import dev.pawl.replication.loop.HostContext;
 import dev.pawl.storage.LogEntry;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Estimates for how long a replica would have to apply before it could lead, and says when its

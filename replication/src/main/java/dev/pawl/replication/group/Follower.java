@@ -1,6 +1,5 @@
 package dev.pawl.replication.group;
 
-import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.log.ReplicaLog;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.replication.transport.Envelope;
@@ -8,6 +7,7 @@ import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.Append;
 import dev.pawl.replication.transport.Message.AppendAccepted;
 import dev.pawl.replication.transport.Message.AppendRejected;
+import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.transport.Message.KeepAlive;
 import dev.pawl.replication.transport.Message.KeepAliveResponse;
 import dev.pawl.replication.transport.Message.RecoveryTarget;

@@ -1,7 +1,5 @@
 package dev.pawl.replication.group;
 
-import java.util.Comparator;
-import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.EntryTypes;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaStatus;
@@ -16,8 +14,10 @@ import dev.pawl.replication.quorum.Membership;
 import dev.pawl.replication.snapshot.HistoryCopy;
 import dev.pawl.replication.transport.Envelope;
 import dev.pawl.replication.transport.Message;
+import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.transport.Peer;
 import dev.pawl.storage.LogEntry;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -42,7 +42,8 @@ public final class RebuildPoll {
 
   public void onHeartbeatInterval() {
     isGivingUp &= group.store.hasLatentDamage();
-    if (!group.store.hasLatentDamage() || !(group.recovery.isNormal() || group.isReceivingSnapshot())) {
+    if (!group.store.hasLatentDamage()
+        || !(group.recovery.isNormal() || group.isReceivingSnapshot())) {
       return;
     }
     Membership membership = group.log.getMembership();

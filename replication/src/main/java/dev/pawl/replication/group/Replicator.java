@@ -1,6 +1,5 @@
 package dev.pawl.replication.group;
 
-import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.log.EntryCache;
 import dev.pawl.replication.log.ReplicaLog;
@@ -15,6 +14,7 @@ import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.Append;
 import dev.pawl.replication.transport.Message.AppendAccepted;
 import dev.pawl.replication.transport.Message.AppendRejected;
+import dev.pawl.replication.transport.Message.ApplyLag;
 import dev.pawl.replication.transport.Message.KeepAlive;
 import dev.pawl.replication.transport.Message.RecoveryTarget;
 import dev.pawl.replication.transport.Message.SnapshotResponse;

@@ -198,7 +198,10 @@ public final class FrameWriter {
       case Message.MemoryReport report ->
           fields.writeByte(MEMORY_REPORT).writeVarint(report.limitPermille());
       case Message.ApplyLag lag ->
-          fields.writeByte(APPLY_LAG).writeVarint(lag.lagMillis()).writeBoolean(lag.isPauseRequested());
+          fields
+              .writeByte(APPLY_LAG)
+              .writeVarint(lag.lagMillis())
+              .writeBoolean(lag.isPauseRequested());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
       case FetchRequest request -> {
         fields.writeByte(FETCH_REQUEST);

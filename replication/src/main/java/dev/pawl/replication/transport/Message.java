@@ -186,7 +186,8 @@ public sealed interface Message {
 
   /**
    * A follower sends this at each heartbeat while it lags in applying, and at each change of {@code
-   * isPauseRequested}. A lag of 0 withdraws it. See {@link dev.pawl.replication.group.ApplyBacklog}.
+   * isPauseRequested}. A lag of 0 withdraws it. See {@link
+   * dev.pawl.replication.group.ApplyBacklog}.
    */
   record ApplyLag(long lagMillis, boolean isPauseRequested) implements Message {
     public static final ApplyLag NONE = new ApplyLag(0, false);

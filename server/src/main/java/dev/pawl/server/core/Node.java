@@ -95,7 +95,8 @@ public final class Node {
       LoopResources resources = loops.get(loopIndex);
       int nodeId = settings.spec().id();
       LoopForwarding forwarding =
-          new LoopForwarding(nodeId, resources.transport(), frame -> onForwardFrame(nodeId, frame));
+          new LoopForwarding(
+              nodeId, clock, resources.transport(), frame -> onForwardFrame(nodeId, frame));
       Engine engine =
           new Engine(
               engineConfig,

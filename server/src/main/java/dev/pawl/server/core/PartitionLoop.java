@@ -95,7 +95,11 @@ final class PartitionLoop implements NodeLoop {
   }
 
   void postForwardFrame(int fromNodeId, byte[] frame) {
-    intake.addFrame(new ForwardSession(fromNodeId, forwarding), frame);
+    if (Frames.getType(frame) == ForwardFrames.RELAYED) {
+      post(() -> forwarding.onRelayedFrame(fromNodeId, frame, intake::addFrame));
+    } else {
+      intake.addFrame(new ForwardSession(fromNodeId, forwarding), frame);
+    }
   }
 
   /** Counts messages that reached no partition. Thread-safe. */
@@ -176,6 +180,8 @@ final class PartitionLoop implements NodeLoop {
       session = sampler.startBatch(session, arrival.timeNanos());
     } else if (Frames.getType(frame) == ForwardFrames.MESSAGES) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
+    } else if (session instanceof ForwardSession peer) {
+      forwarding.onAnswer(peer);
     }
     engine.onClientFrame(
         changeReporter.interceptChange(historyRedactor.interceptCall(session, frame), frame),

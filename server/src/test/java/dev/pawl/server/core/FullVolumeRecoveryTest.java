@@ -1,18 +1,18 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.CatalogRequest.RemoveNodes;
-import dev.pawl.protocol.CatalogRequest.AddNodes;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.storage.StorageConfig;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A removal ends the refusals of a full volume. The simulated volume has a reserve of 64 MiB. */
 @Tag("slow")
@@ -71,7 +71,7 @@ class FullVolumeRecoveryTest {
   /** One of several snapshots fits beside the outdated rows, and a single large one does not. */
   @ParameterizedTest
   @CsvSource({"4, 160", "1, 110"})
-  void returningNodeInstallsSnapshotsThatDoNotFitTogether(int partitionCount, int freeMib) {
+  void returningNodeInstallsSnapshotsThatDoNotFitTogether(int partitionCount, long freeMib) {
     TestCluster cluster = TestCluster.createHealthy(3, partitionCount);
     writeStates(cluster, "large", 160);
     TestStream stream = new TestStream(cluster, "large", "s", LARGE_STATE_WAT);

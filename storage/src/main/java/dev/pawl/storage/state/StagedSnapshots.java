@@ -19,7 +19,7 @@ final class StagedSnapshots {
     bytesBySnapshot.putIfAbsent(snapshot, 0L);
     if (bytes > RunFiles.SMALL_RUN_BYTES
         && (isSpaceLow || isExclusive)
-        && !bytesBySnapshot.firstEntry().getKey().equals(snapshot)) {
+        && !bytesBySnapshot.sequencedKeySet().getFirst().equals(snapshot)) {
       return false;
     }
     bytesBySnapshot.put(snapshot, bytes);
