@@ -115,7 +115,8 @@ class ClusterCutTest {
                 List.of(),
                 List.of(),
                 0,
-                List.of());
+                List.of(),
+                null);
         default -> new Done();
       };
     }

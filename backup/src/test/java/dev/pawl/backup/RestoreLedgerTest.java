@@ -208,6 +208,7 @@ class RestoreLedgerTest {
         List.of(),
         List.of(),
         clusterVersion,
-        List.of());
+        List.of(),
+        null);
   }
 }

@@ -60,6 +60,7 @@ class ManyTenantsRestoreTest extends BackupTestBase {
         catalog.clusterSubscriptions(),
         catalog.restoringTenants(),
         catalog.clusterVersion(),
-        catalog.connectorBindings());
+        catalog.connectorBindings(),
+        catalog.moveCount());
   }
 }

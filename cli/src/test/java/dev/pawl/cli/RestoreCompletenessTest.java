@@ -3,18 +3,29 @@ package dev.pawl.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.backup.Backups;
+import dev.pawl.backup.ClusterAccess;
+import dev.pawl.backup.RestoreOptions;
+import dev.pawl.backup.RestoreResult;
+import dev.pawl.backup.repository.ObjectStore;
+import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest.LedgerPage;
 import dev.pawl.protocol.Ledger;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
+import dev.pawl.protocol.PartitionRequest.PauseForwarding;
+import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.PartitionRequest.SkipCounters;
+import dev.pawl.protocol.PartitionRequest.TakeCut;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -56,6 +67,68 @@ class RestoreCompletenessTest extends BackupTestBase {
     replaceTenant(backups.createBackup(mapReplies(LedgerPage.class, omitErasure), false).id());
 
     assertThat(listKeys()).containsExactly("k");
+  }
+
+  @Test
+  void erasureWaitsUntilEveryPartitionHasItsCut() throws IOException {
+    EraseKey erasure = new EraseKey(exportCatalog().streams().getFirst().id(), "k");
+    access.callPartitions(new PauseForwarding(1));
+    try (PawlClient otherClient =
+        PawlClient.connect(cluster.getClientOptions().withTimeout(Duration.ofSeconds(2)))) {
+      assertThat(otherClient.call(1, erasure)).failsWithin(Duration.ofMinutes(1));
+    }
+    assertThat(listKeys()).containsExactly("k");
+
+    backups.createBackup(access, false);
+    access.callPartitions(erasure);
+
+    assertThat(listKeys()).isEmpty();
+  }
+
+  @Test
+  void backupKeepsItsCutWhileAnotherTargetGetsOne() {
+    Backups other = new Backups(ObjectStore.open(directory.resolve("other").toString()));
+    AtomicInteger cutCount = new AtomicInteger();
+    ClusterAccess overlapped =
+        intercept(
+            ClusterAccess.class,
+            access,
+            request -> {
+              cutCount.addAndGet(request instanceof TakeCut ? 1 : 0);
+              return request instanceof ReadCut;
+            },
+            () -> other.createBackup(access, false));
+
+    backups.verifyBackup(backups.createBackup(overlapped, false).id());
+
+    assertThat(cutCount).hasValue(1);
+    other.verifyBackup(other.resolveId(null));
+  }
+
+  @Test
+  void copyOfTheClusterDoesNotClaimTheOriginalsLedger() throws IOException {
+    createToken("acme", "--role=read");
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    UnaryOperator<CatalogBackup> addMove =
+        it ->
+            new CatalogBackup(
+                it.partitioner(),
+                it.defaultQuotas(),
+                it.tenants(),
+                it.streams(),
+                it.tokens(),
+                it.clusterSubscriptions(),
+                it.restoringTenants(),
+                it.clusterVersion(),
+                it.connectorBindings(),
+                it.moveCount() + 1);
+
+    RestoreResult result =
+        backups.runRestore(mapReplies(CatalogBackup.class, addMove), id, RestoreOptions.of("acme"));
+
+    assertThat(result.ledgerEndMillis()).isNotNull();
+    assertThat(result.suspendedTokenCount()).isOne();
   }
 
   @Test

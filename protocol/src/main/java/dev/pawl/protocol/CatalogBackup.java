@@ -2,12 +2,15 @@ package dev.pawl.protocol;
 
 import dev.pawl.protocol.values.ConnectorBinding;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup keeps of the catalog, apart from binaries and configurations.
  *
  * @param restoringTenants those of an unfinished restore, which the other components omit
  * @param clusterVersion 0 from a node that supports at most version 2
+ * @param moveCount how often all of the cluster's addresses were replaced, as in a copy of it; null
+ *     from a node before release 0.4.0
  */
 public record CatalogBackup(
     Partitioner partitioner,
@@ -18,7 +21,8 @@ public record CatalogBackup(
     List<SavedSubscription> clusterSubscriptions,
     List<String> restoringTenants,
     int clusterVersion,
-    List<ConnectorBinding> connectorBindings) {
+    List<ConnectorBinding> connectorBindings,
+    @Nullable Long moveCount) {
   public CatalogBackup withStreams(List<StreamDefinition> newStreams) {
     return new CatalogBackup(
         partitioner,
@@ -29,12 +33,17 @@ public record CatalogBackup(
         clusterSubscriptions,
         restoringTenants,
         clusterVersion,
-        connectorBindings);
+        connectorBindings,
+        moveCount);
   }
 
-  /** Each cluster chooses a random hash key when it is formed. */
+  /**
+   * Each cluster chooses a random hash key when it is formed. A copy keeps that, but its history
+   * forks, and it cannot tell whether it is a copy or has only moved.
+   */
   public boolean isOfSameCluster(CatalogBackup other) {
-    return partitioner.hashKey0() == other.partitioner.hashKey0();
+    return partitioner.hashKey0() == other.partitioner.hashKey0()
+        && (moveCount == null || other.moveCount == null || moveCount.equals(other.moveCount));
   }
 
   /** {@code pinnedKinds} are the quotas that follow no default. */

@@ -29,7 +29,8 @@ class RetentionTest {
           List.of(),
           List.of(),
           0,
-          List.of());
+          List.of(),
+          null);
 
   private final CountingStore store = new CountingStore();
   private final Repository repository = new Repository(store);

@@ -1,5 +1,6 @@
 package dev.pawl.control.bootstrap;
 
+import static dev.pawl.control.rpc.ClusterIdentity.REVISION_STEP;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.node.IdentityStore;
@@ -19,9 +20,6 @@ import java.util.Map;
  * because with one old address left a copy would reach the original. Control loop only.
  */
 public final class AddressProposals {
-  /** Nodes that have missed some changes of single addresses still reach the same revision. */
-  private static final long REVISION_STEP = 1 << 20;
-
   private final IdentityStore identities;
   private final ClusterBootstrap clusterBootstrap;
   private final Map<Integer, String> addressesByNodeId = new HashMap<>();

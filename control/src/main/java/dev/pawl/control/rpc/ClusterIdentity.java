@@ -21,6 +21,12 @@ public record ClusterIdentity(
     List<Long> initialBootIds,
     @Nullable Genesis genesis,
     long addressRevision) {
+  /**
+   * A move of all addresses raises {@link #addressRevision} to a multiple of this. Nodes that have
+   * missed some changes of single addresses so still reach the same revision.
+   */
+  public static final long REVISION_STEP = 1 << 20;
+
   /** The part of a new cluster's catalog that its nodes do not determine. */
   public record Genesis(Partitioner partitioner, List<Integer> voterIds, int clusterVersion) {}
 

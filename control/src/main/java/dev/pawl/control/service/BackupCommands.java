@@ -12,6 +12,7 @@ import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedSubscription;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
@@ -101,7 +102,8 @@ final class BackupCommands {
             .toList(),
         UnfinishedRestore.listTenants(catalog).stream().map(TenantRow::name).toList(),
         catalog.getCluster().clusterVersion(),
-        catalog.getConnectorBindings().getRows().stream().map(ConnectorRow::binding).toList());
+        catalog.getConnectorBindings().getRows().stream().map(ConnectorRow::binding).toList(),
+        catalog.getCluster().addressRevision() / ClusterIdentity.REVISION_STEP);
   }
 
   /** A time in the future would hide the age of later backups, so it counts as the present. */

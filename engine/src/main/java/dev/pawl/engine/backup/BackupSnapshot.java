@@ -18,11 +18,13 @@ import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.node.RequestErrors;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.SnapshotStore.SnapshotSource;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshot that a partition holds for one backup, if any. Its rows are committed, so a replica
+ * The snapshots that a partition holds for running backups. Their rows are committed, so a replica
  * serves them whether or not it still leads.
  */
 final class BackupSnapshot {
@@ -31,18 +33,27 @@ final class BackupSnapshot {
 
   private static final int MAX_PAGE_BYTES = 3 << 20;
 
+  /**
+   * Each keeps the files of its flush. A further cut replaces the one that was used longest ago.
+   */
+  private static final int MAX_CUT_COUNT = 4;
+
+  private record HeldCut(BackupReader reader, SnapshotSource snapshot, long deadlineNanos) {}
+
   private final int partitionId;
   private final Replica replica;
   private final PartitionState state;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
   private final RequestErrors errors;
-  private long backupId;
-  private long deadlineNanos;
+
+  /** In the order of their last use. */
+  private final SequencedMap<Long, HeldCut> cutsByBackupId = new LinkedHashMap<>();
+
+  private long requestedId;
   private @Nullable Runnable onTaken;
   private @Nullable CutVersion version;
   private @Nullable BackupReader reader;
-  private @Nullable SnapshotSource snapshot;
 
   BackupSnapshot(
       int partitionId,
@@ -59,12 +70,11 @@ final class BackupSnapshot {
     this.scheduler = scheduler;
   }
 
-  /** Replaces any earlier cut by the next flush that starts. */
+  /** Makes the next flush that starts a cut, in place of any that is not complete yet. */
   void request(long newBackupId, Runnable onNewCutTaken) {
-    close();
-    backupId = newBackupId;
+    requestedId = newBackupId;
     onTaken = onNewCutTaken;
-    renew();
+    reader = null;
     replica.requestFlush();
   }
 
@@ -93,36 +103,45 @@ final class BackupSnapshot {
     Runnable callback = onTaken;
     if (callback != null && reader != null) {
       onTaken = null;
-      snapshot = replica.openSnapshot();
+      release(requestedId);
+      if (cutsByBackupId.size() == MAX_CUT_COUNT) {
+        release(cutsByBackupId.sequencedKeySet().getFirst());
+      }
+      hold(requestedId, reader, replica.openSnapshot());
+      reader = null;
       callback.run();
     }
   }
 
-  /** Answers {@code frame} and returns true if it is a request for the cut that is held. */
+  /** Answers {@code frame} and returns true if it is a request for a cut that is held. */
   boolean tryServe(ClientSession session, byte[] frame) {
-    if (snapshot == null || Frames.getType(frame) != Frames.CALL) {
+    if (cutsByBackupId.isEmpty() || Frames.getType(frame) != Frames.CALL) {
       return false;
     }
     Request<?> request = Frames.decodeRequest(frame, session.getPrincipal()).request();
     long requestId = Frames.getRequestId(frame);
-    if (request instanceof ReadCut read && read.backupId() == backupId) {
+    if (request instanceof ReadCut read && cutsByBackupId.containsKey(read.backupId())) {
+      HeldCut cut = requireNonNull(cutsByBackupId.get(read.backupId()));
       Failure refusal = session.reserveReply(requestId, MAX_PAGE_BYTES);
       if (refusal != null) {
         throw refusal.toException();
       }
-      BackupReader rows = requireNonNull(reader);
-      snapshot.read(
-          DeferredErrors.wrapQuery(view -> rows.readPage(view, read.pageToken())),
-          page -> session.send(encodeAnswer(requestId, page)));
-    } else if (request instanceof HoldCut hold && hold.backupId() == backupId) {
-      if (!hold.isNeeded()) {
-        close();
+      hold(read.backupId(), cut.reader(), cut.snapshot());
+      cut.snapshot()
+          .read(
+              DeferredErrors.wrapQuery(view -> cut.reader().readPage(view, read.pageToken())),
+              page -> session.send(encodeAnswer(requestId, page)));
+    } else if (request instanceof HoldCut hold && cutsByBackupId.containsKey(hold.backupId())) {
+      HeldCut cut = requireNonNull(cutsByBackupId.get(hold.backupId()));
+      if (hold.isNeeded()) {
+        hold(hold.backupId(), cut.reader(), cut.snapshot());
+      } else {
+        release(hold.backupId());
       }
       session.send(encodeAnswer(requestId, Done::new));
     } else {
       return false;
     }
-    renew();
     return true;
   }
 
@@ -134,21 +153,28 @@ final class BackupSnapshot {
     }
   }
 
-  private void renew() {
-    deadlineNanos = scheduler.getNowNanos() + TIMEOUT_NANOS;
+  private void hold(long backupId, BackupReader rows, SnapshotSource snapshot) {
+    cutsByBackupId.putLast(
+        backupId, new HeldCut(rows, snapshot, scheduler.getNowNanos() + TIMEOUT_NANOS));
+  }
+
+  private void release(long backupId) {
+    HeldCut cut = cutsByBackupId.remove(backupId);
+    if (cut != null) {
+      cut.snapshot().close();
+    }
   }
 
   void closeIfExpired() {
-    if (snapshot != null && scheduler.getNowNanos() > deadlineNanos) {
-      close();
+    while (!cutsByBackupId.isEmpty()
+        && scheduler.getNowNanos() > cutsByBackupId.sequencedValues().getFirst().deadlineNanos()) {
+      release(cutsByBackupId.sequencedKeySet().getFirst());
     }
   }
 
   void close() {
-    if (snapshot != null) {
-      snapshot.close();
-    }
-    snapshot = null;
+    cutsByBackupId.values().forEach(cut -> cut.snapshot().close());
+    cutsByBackupId.clear();
     reader = null;
     onTaken = null;
   }

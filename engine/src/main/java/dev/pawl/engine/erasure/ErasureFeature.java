@@ -5,6 +5,7 @@ import dev.pawl.engine.feature.LeaderHooks;
 import dev.pawl.engine.feature.LeaderScope;
 import dev.pawl.engine.feature.ReplicaScope;
 import dev.pawl.engine.feature.RequestRouter;
+import dev.pawl.engine.forwarding.Forwarder;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.runtime.LoopServices;
@@ -54,6 +55,7 @@ public final class ErasureFeature implements Feature {
             term.requestQueue(),
             loop.directory(),
             loop.scheduler(),
+            () -> term.services().get(Forwarder.class).isPaused(),
             (streamId, key) -> hooks.keyErased.forEach(hook -> hook.onKeyErased(streamId, key)));
     ErasureSweeper sweeper = new ErasureSweeper(term.replica(), term.state(), term.log());
     LostErasures lostErasures = new LostErasures(term, erasures);

@@ -29,6 +29,7 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.values.ClusterFeature;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class ErasureRequests {
   private final RequestQueue requestQueue;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
+  private final BooleanSupplier isBackupPaused;
   private final ErasureListener listener;
   private final KeyDigest keyDigest;
 
@@ -56,7 +58,9 @@ final class ErasureRequests {
       RequestQueue requestQueue,
       StreamDirectory directory,
       Scheduler scheduler,
+      BooleanSupplier isBackupPaused,
       ErasureListener listener) {
+    this.isBackupPaused = isBackupPaused;
     this.partitionId = partitionId;
     this.state = state;
     this.log = log;
@@ -97,6 +101,12 @@ final class ErasureRequests {
           ErrorCode.UNAVAILABLE,
           "partition %d has yet to finish %d earlier erasures; retry"
               .formatted(partitionId, state.getErasures().getPending().size()));
+    }
+    if (isBackupPaused.getAsBoolean()) {
+      // So a restore knows from the pause's position that every cut has the erasure, or none.
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "partition %d is taking the cut of a backup; retry".formatted(partitionId));
     }
     if (!tryErase(stream, key)) {
       return Task.Progress.BLOCKED;

@@ -44,6 +44,7 @@ final class DataLossPipeline {
   static final byte[] GUEST = GuestVersion.compile(GuestVersion.readResource("pipeline.wat"));
   private static final long MAX_SEND_INTERVAL_MILLIS = 100;
   private static final int MAX_CHAIN_COUNT = 200;
+  private static final int LAST_CHAIN_COUNT = 8;
   private static final long DRAIN_MILLIS = 2_000;
   private static final int MAX_DRAIN_COUNT = 30;
 
@@ -124,6 +125,15 @@ final class DataLossPipeline {
     listStreams().forEach(stream -> streamIdsByName.put(stream.name(), stream.id()));
     isBeingReplaced = false;
     environment.addTrace(tenant + " is restored");
+  }
+
+  /** Sends a few more chains, and then only repeats until the next {@link #audit}. */
+  void sendLastChains() {
+    for (int count = 0; count < LAST_CHAIN_COUNT; count++) {
+      addChain();
+    }
+    Invariant.P6_FORWARDED_ONCE.require(audit(), "%s is held with no accepted loss", tenant);
+    chainLimit = roots.size();
   }
 
   void removeTenant() {

@@ -146,6 +146,10 @@ public final class DataLossRun {
     DataLossPipeline pipeline = new DataLossPipeline(environment, cluster, waiter, "pipeline-0");
     waitUntilSettled();
     BackupOperator backups = new BackupOperator(environment, cluster, waiter);
+    if (environment.drawBoolean(0.7)) {
+      // Only the restore's marks then show the pipeline at the first loss.
+      pipeline.sendLastChains();
+    }
     pipeline.replaceByBackup(backups);
     pipeline.replaceByBackup(backups);
     return pipeline;
