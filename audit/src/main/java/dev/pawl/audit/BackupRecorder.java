@@ -70,7 +70,7 @@ final class BackupRecorder implements AutoCloseable {
     int stride = Math.ceilDiv(createdBackups.size(), MAX_RESTORE_COUNT);
     for (int index = createdBackups.size() - 1; index >= 0; index -= stride) {
       Backup backup = createdBackups.get(index);
-      client.getAdmin().removeTenant(workload.tenant);
+      client.getAdmin().removeTenant(workload.tenant, /* discardsUnread= */ true);
       backups.restoreBackup(ClusterAccess.of(client), backup.id(), workload.tenant);
       resendReports(backup);
       checkStates(backup);

@@ -178,14 +178,14 @@ final class Operator implements AutoCloseable {
   Answer removeTenant(String tenant) {
     return callJavaOrHttp(
         "remove_tenant",
-        returnDone(client -> client.getAdmin().removeTenant(tenant)),
-        new Request("DELETE", "tenants/" + tenant),
+        returnDone(client -> client.getAdmin().removeTenant(tenant, /* discardsUnread= */ true)),
+        new Request("DELETE", "tenants/" + tenant + "?discard_unread=true"),
         _ -> Status.DONE);
   }
 
   Answer removeStream(String tenant) {
     return callJava(
-        "remove_stream", returnDone(client -> client.getAdmin().removeStream(tenant, STREAM)));
+        "remove_stream", returnDone(client -> client.getAdmin().removeStream(tenant, STREAM, false, /* discardsUnread= */ true)));
   }
 
   Answer removeModule(String tenant) {

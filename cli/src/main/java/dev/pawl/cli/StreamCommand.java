@@ -65,12 +65,17 @@ final class StreamCommand {
   static final class Remove extends OneStreamCommand {
     @Option(
         names = "--discard-forwarded",
-        description = "Removes it even if messages that it has forwarded are not delivered yet.")
+        description = "Removes it even if messages forwarded from or to it are not delivered yet.")
     private boolean discardsForwarded;
+
+    @Option(
+        names = "--discard-unread",
+        description = "Removes it even if it has uncommitted outputs or dead letters.")
+    private boolean discardsUnread;
 
     @Override
     public void run(PawlClient client, Printer printer) {
-      client.getAdmin().removeStream(name.tenant(), name.stream(), discardsForwarded);
+      client.getAdmin().removeStream(name.tenant(), name.stream(), discardsForwarded, discardsUnread);
       printer.printOutcome("Removed stream " + name + ".", createRow(name));
     }
   }

@@ -60,6 +60,11 @@ final class SubscriptionCommand {
     private boolean replacesDefault;
 
     @Option(
+        names = "--discard-unread",
+        description = "Deletes those even if no other subscription retains their uncommitted outputs.")
+    private boolean discardsUnread;
+
+    @Option(
         names = "--webhook",
         paramLabel = "URL",
         description = "Sets the URL to which its outputs are posted, and shows the signing secret.")
@@ -72,16 +77,18 @@ final class SubscriptionCommand {
     public void run(PawlClient client, Printer printer) {
       if (rotatesSecret && webhookUrl == null) {
         throw createUsageError("--rotate-secret needs --webhook");
+      } else if (discardsUnread && !replacesDefault) {
+        throw createUsageError("--discard-unread needs --replace-default");
       }
       int streamId = findStreamId(client);
       if (webhookUrl == null) {
-        client.getAdmin().createSubscription(streamId, getName(), replacesDefault);
+        client.getAdmin().createSubscription(streamId, getName(), replacesDefault, discardsUnread);
         printer.printOutcome("Subscription " + getName() + " is ready.", createRow(getName()));
       } else {
         Webhook webhook =
             client
                 .getAdmin()
-                .setWebhook(streamId, getName(), webhookUrl, replacesDefault, rotatesSecret);
+                .setWebhook(streamId, getName(), webhookUrl, replacesDefault, rotatesSecret, discardsUnread);
         printer.printRecord(Rows.describeWebhook(getName(), webhook));
       }
     }

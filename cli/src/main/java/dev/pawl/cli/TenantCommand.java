@@ -66,9 +66,15 @@ final class TenantCommand {
       name = "remove",
       description = "Removes a tenant with its streams, instances, outputs and tokens.")
   static final class Remove extends OneTenant {
+    @Option(
+        names = "--discard-unread",
+        description =
+            "Removes it even if it has uncommitted outputs, dead letters or undelivered forwarded messages.")
+    private boolean discardsUnread;
+
     @Override
     public void run(PawlClient client, Printer printer) {
-      client.getAdmin().removeTenant(tenant);
+      client.getAdmin().removeTenant(tenant, discardsUnread);
       printer.printOutcome("Removed tenant " + tenant + ".", new Row().add("tenant", tenant));
     }
   }

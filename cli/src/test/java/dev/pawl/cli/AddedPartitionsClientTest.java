@@ -91,7 +91,7 @@ class AddedPartitionsClientTest extends ClientCommandsTestBase {
     String target = "--target=" + directory.resolve("backups");
     sendCsv(0, 50).assertSuccess();
     run("backup", "create", target).assertSuccess();
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     run("backup", "restore", target, "--tenant", tenant).assertSuccess();
     assertThat(run("instance", "list", tenant + "/new/m", "--json").parseRows()).hasSize(KEY_COUNT);
     assertThat(run("stream", "slices", stream, "--json").parseRows()).hasSize(9);
@@ -146,6 +146,6 @@ class AddedPartitionsClientTest extends ClientCommandsTestBase {
             .allMatch(id -> Long.parseLong(id.split("-", 2)[1]) > Integer.MAX_VALUE);
       }
     }
-    run("tenant", "remove", "narrow").assertSuccess();
+    run("tenant", "remove", "narrow", "--discard-unread").assertSuccess();
   }
 }

@@ -91,7 +91,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
           .assertSuccess();
       runOn(other, "send", "own/gps", "--file", input, "--key-field=id").assertSuccess();
       List<String> usedIds = runOn(other, "outputs", "own/gps", "--json").parseColumn("id");
-      runOn(other, "tenant", "remove", "own").assertSuccess();
+      runOn(other, "tenant", "remove", "own", "--discard-unread").assertSuccess();
       runOn(other, "backup", "restore", target, "--tenant", tenant).assertSuccess();
 
       assertThat(usedIds).hasSize(6);
@@ -107,7 +107,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   void replayAndRebuildReportThatARestoreHasNoHistory() throws IOException {
     sendPayloads("restored", "a", "b");
     run("backup", "create", target).assertSuccess();
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     run("backup", "restore", target, "--tenant", tenant).assertSuccess();
     sendPayloads("restored", "c");
     sendPayloads("new", "d");
@@ -151,7 +151,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
     String[] restore = {"backup", "restore", target, "--backup", id, "--tenant", tenant};
 
     run(restore).assertFailure("ALREADY_EXISTS", tenant);
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     run(restore).assertSuccess();
 
     assertThat(describeTenant(cluster)).isEqualTo(expected);
@@ -162,7 +162,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   void refusesADamagedOrIncompleteBackupBeforeAnyChange() throws IOException {
     sendCsv(0, 100).assertSuccess();
     run("backup", "create", target).assertSuccess();
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     List<Path> files;
     try (Stream<Path> paths = Files.walk(directory.resolve("backups"))) {
       files =
@@ -261,7 +261,7 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   private void restoreAfterCommand(String... arguments) {
     run("backup", "create", target).assertSuccess();
     run(arguments).assertSuccess();
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     run("backup", "restore", target, "--tenant", tenant).assertSuccess();
   }
 

@@ -25,7 +25,7 @@ class BackupFixtureGenerator extends ClientCommandsTestBase {
 
   @Test
   void generateFixture() throws IOException {
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     stream = "fixture/gps";
     module = "fixture/gps/appender";
     run("tenant", "create", "fixture").assertSuccess();

@@ -66,6 +66,6 @@ class BackupFixtureTest extends ClientCommandsTestBase {
     assertThat(instance.required("timers").toString()).containsAnyOf("4102444800000", "2100-01-01");
     assertThat(sendCsv(0, 75).parseColumn("applied_count")).containsExactly("1");
     assertThat(getState("bus-0")).isEqualTo("{\"count\":30}");
-    run("tenant", "remove", "fixture").assertSuccess();
+    run("tenant", "remove", "fixture", "--discard-unread").assertSuccess();
   }
 }

@@ -72,7 +72,7 @@ class BackupLedgerTest {
     run("key", "erase", "acme/next", "receiver");
 
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-      run("tenant", "remove", "acme");
+      run("tenant", "remove", "acme", "--discard-unread");
       assertThat(
               restore(id, "--json").assertSuccess().parseRecord().get("ledger_end_millis").isNull())
           .isTrue();
@@ -88,7 +88,7 @@ class BackupLedgerTest {
     }
     deploy("acme/next/sink", "export function onMessage(m, c) { c.emit(m.text()); }");
     // A stream cannot be removed while its forwarded messages wait.
-    waitUntilSuccess(() -> tryRun("stream", "remove", "acme/gps"));
+    waitUntilSuccess(() -> tryRun("stream", "remove", "acme/gps", "--discard-unread"));
     assertThat(run("outputs", "acme/next", "--json").parseColumn("key")).containsOnly("kept");
   }
 
@@ -97,10 +97,10 @@ class BackupLedgerTest {
     createTenant(1);
     send("erased", "first");
     String id = createBackup();
-    run("stream", "remove", "acme/gps", "--discard-forwarded");
+    run("stream", "remove", "acme/gps", "--discard-unread", "--discard-forwarded");
     deploy(MODULE, TRACKER);
     run("key", "erase", "acme/gps", "erased");
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
 
     restore(id).assertFailure("CONFIRMATION_REQUIRED", "erased keys", ACCEPT);
     assertThat(restore(id, ACCEPT).assertSuccess().err()).contains("Repeat any later erasures");
@@ -142,7 +142,7 @@ class BackupLedgerTest {
     checkToken(revokedClusterWide).assertFailure("revoked");
 
     run("key", "erase", "acme/gps", "erased-later");
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     restore(id, ACCEPT).assertSuccess();
     assertThat(listKeys(MODULE)).containsExactly("kept");
   }
@@ -160,7 +160,7 @@ class BackupLedgerTest {
     restore(id, "--resume-tokens").assertSuccess();
     checkToken(token).assertSuccess();
 
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     assertThat(restore(idWithoutTimers, "--json").parseColumn("suspended_token_count"))
         .containsExactly("1");
     assertThat(post("/v1/tenants/acme/resume-tokens")).contains("\"resumed_count\":1");
@@ -184,7 +184,7 @@ class BackupLedgerTest {
     cluster.startAll();
     waitUntilSuccess(() -> tryRun("cluster", "proceed-without", "2", "3", "--accept-data-loss"));
     cluster.waitUntilReady();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
 
     restore(id).assertSuccess();
 
@@ -199,7 +199,7 @@ class BackupLedgerTest {
     JsonNode token = createToken("acme", "--role=admin");
     String id = createBackup();
     run("token", "revoke", token.get("id").asText());
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     cluster.stop(1);
     Path config = cluster.getDirectory().resolve("config/node-1/node.properties");
     Files.writeString(config, Files.readString(config).replaceAll(setting + ".*", ""));

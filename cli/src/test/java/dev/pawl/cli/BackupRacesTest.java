@@ -101,7 +101,7 @@ class BackupRacesTest extends BackupTestBase {
     String changedId = backups.createNextBackup(counting).id();
 
     for (String id : List.of(unchangedId, changedId)) {
-      run("tenant", "remove", "acme");
+      run("tenant", "remove", "acme", "--discard-unread");
       backups.restoreBackup(access, id, null);
       assertThat(countInstances("acme/gps/counter")).isEqualTo(id.equals(changedId) ? 0 : 1);
     }
@@ -179,7 +179,7 @@ class BackupRacesTest extends BackupTestBase {
 
     assertThat(command.get().err()).contains("Deleted backup");
     assertThat(fetchMetrics()).containsPattern("\npawl_backup_age_seconds \\d");
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     run("backup", "restore", target);
     assertThat(countInstances("acme/gps/counter")).isZero();
   }
@@ -209,12 +209,12 @@ class BackupRacesTest extends BackupTestBase {
   @Test
   void tenantWhoseRestoreEndsAfterTheCutIsBackedUpWhole() throws Exception {
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     Executable finishRestore = startPausedRestore(id, RestoreItems.class);
 
     String laterId = backups.createBackup(interceptAfterCut(finishRestore), false).id();
 
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, laterId, null);
     assertThat(countInstances("acme/gps/counter")).isOne();
   }
@@ -233,13 +233,13 @@ class BackupRacesTest extends BackupTestBase {
                       Duration.ofMinutes(1),
                       () ->
                           countInstances("acme/depots/counter") == 1
-                              && tryRun("stream", "remove", "acme/router").exitStatus() == 0))
+                              && tryRun("stream", "remove", "acme/router", "--discard-unread").exitStatus() == 0))
               .isTrue();
         };
 
     String id = backups.createBackup(interceptAfterCut(drainAndRemove), false).id();
 
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, id, null);
     assertThat(countInstances("acme/depots/counter")).isOne();
   }
@@ -258,7 +258,7 @@ class BackupRacesTest extends BackupTestBase {
     String id = backups.createBackup(counting, false).id();
 
     assertThat(cutCount).hasValue(1);
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, id, null);
     assertThat(exportCatalog().streams().getFirst().modules().getFirst().versions())
         .hasSize(11)
@@ -278,7 +278,7 @@ class BackupRacesTest extends BackupTestBase {
 
     String id = backups.createBackup(interceptAfterCut(removeConversion), false).id();
 
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, id, null);
     assertThat(countInstances("acme/gps/counter")).isOne();
     assertThat(
@@ -298,7 +298,7 @@ class BackupRacesTest extends BackupTestBase {
             ClusterAccess.class,
             interceptAfterCut(
                 () -> {
-                  run("stream", "remove", "acme/temporary");
+                  run("stream", "remove", "acme/temporary", "--discard-unread");
                   run("module", "deploy", "acme/gps/counter", script, "--reset-state");
                 }),
             request -> request instanceof ResumeForwarding && cutCount.incrementAndGet() < 0,
@@ -307,7 +307,7 @@ class BackupRacesTest extends BackupTestBase {
     String id = backups.createBackup(counting, false).id();
 
     assertThat(cutCount).hasValue(1);
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, id, null);
     assertThat(countInstances("acme/gps/counter")).isZero();
   }
@@ -319,7 +319,7 @@ class BackupRacesTest extends BackupTestBase {
     send("acme/gps");
     String id =
         backups.createBackup(mapReplies(CatalogBackup.class, _ -> catalogAfterLoss), false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, id, null);
 
     deploy(
@@ -343,7 +343,7 @@ class BackupRacesTest extends BackupTestBase {
 
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
       String id = backups.createBackup(access, false).id();
-      run("tenant", "remove", "acme");
+      run("tenant", "remove", "acme", "--discard-unread");
       backups.restoreBackup(access, id, null);
     }
 
@@ -366,7 +366,7 @@ class BackupRacesTest extends BackupTestBase {
     run("module", "remove", "acme/removed/m");
     run("module", "deploy", "acme/reset/m", script, "--reset-state");
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, id, null);
     run("module", "remove", "acme/reset/m");
 
@@ -444,7 +444,7 @@ class BackupRacesTest extends BackupTestBase {
   void retentionKeepsTheBackupOfARestoreThatBeganAfterTheCut(Class<?> pausedRequest)
       throws Throwable {
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.createBackup(access, false);
     Executable finishRestore = startPausedRestore(id, pausedRequest);
 
@@ -519,8 +519,8 @@ class BackupRacesTest extends BackupTestBase {
         .hasMessageContaining("--reset-time");
     backups.runRestore(access, id, new RestoreOptions(null, /* resetsTime= */ true, false, false));
     assertThat(readCallbackMillis()).isLessThan(aheadMillis);
-    run("tenant", "remove", "acme");
-    run("tenant", "remove", "other");
+    run("tenant", "remove", "acme", "--discard-unread");
+    run("tenant", "remove", "other", "--discard-unread");
 
     backups.restoreBackup(access, id, null);
 
@@ -583,7 +583,7 @@ class BackupRacesTest extends BackupTestBase {
   @Test
   void retentionKeepsTheBackupOfARestoreThatHasNoLease() throws Throwable {
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.createBackup(access, false);
     Executable finishRestore = startPausedRestore(id, SkipCounters.class);
     List<String> leaseNames =
@@ -613,7 +613,7 @@ class BackupRacesTest extends BackupTestBase {
   void refusedRestoreDiscardsNoRunningOne() throws Throwable {
     run("tenant", "create", "beta");
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     Executable finishRestore = startPausedRestore(id, RestoreItems.class);
 
     tryRun("backup", "restore", "--tenant=beta", "--target=" + directory.resolve("target"))
@@ -642,7 +642,7 @@ class BackupRacesTest extends BackupTestBase {
     String[] scheduledBackup = {
       "backup", "create", "--keep=1", "--target=" + directory.resolve("target")
     };
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     Executable finishRestore = startPausedRestore(id, SkipCounters.class);
     tryRun(scheduledBackup).assertFailure("acme", "restore");
     finishRestore.execute();
@@ -690,7 +690,7 @@ class BackupRacesTest extends BackupTestBase {
     run("tenant", "quota", "acme", "--instance-count=77");
     String id = backups.createBackup(access, false).id();
     for (String tenant : Arrays.asList(null, "acme")) {
-      run("tenant", "remove", "acme");
+      run("tenant", "remove", "acme", "--discard-unread");
       run("tenant", "quota", "--default", "--timer-count=20");
       backups.restoreBackup(access, id, tenant);
 
@@ -707,7 +707,7 @@ class BackupRacesTest extends BackupTestBase {
     GetBinary binary =
         new GetBinary(exportCatalog().streams().getFirst().listBinaryHashes().getFirst());
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     assertThat(
             isRestoreInterrupted(
                 id,
@@ -715,7 +715,7 @@ class BackupRacesTest extends BackupTestBase {
                     request instanceof RestoreObjects objects && !objects.streams().isEmpty()))
         .isTrue();
 
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
 
     assertThatThrownBy(() -> access.callCatalog(binary)).hasMessageContaining("removed");
   }
@@ -723,7 +723,7 @@ class BackupRacesTest extends BackupTestBase {
   @Test
   void readerOfAllTenantsGetsRestoredOutputsOnlyAfterTheRestore() throws Throwable {
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     run("subscription", "create", "--all-tenants", "workers");
     String[] read = {"outputs", "--all-tenants", "--subscription=workers", "--json"};
     Executable finishRestore = startPausedRestore(id, FinishRestore.class);
@@ -775,7 +775,7 @@ class BackupRacesTest extends BackupTestBase {
     }
     access.callCatalog(new FinishRestore(ids.firstTenantId(), null));
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "large");
+    run("tenant", "remove", "large", "--discard-unread");
 
     backups.restoreBackup(access, id, "large");
 
@@ -785,7 +785,7 @@ class BackupRacesTest extends BackupTestBase {
   @Test
   void discardsAnUnfinishedRestoreThatExceedsOneChange() {
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     int firstTenantId = beginRestore("acme", 1).firstTenantId();
     for (int start = 0; start < 220_000; start += 10_000) {
       List<SavedToken> tokens =

@@ -105,7 +105,7 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     cluster.startAll();
     cluster.waitUntilReady();
     sendCsv(0, 1000).assertSuccess();
-    run("stream", "remove", stream).assertSuccess();
+    run("stream", "remove", stream, "--discard-unread").assertSuccess();
 
     JsonNode after = run("tenant", "usage", tenant, "--json").parseRecord();
     assertThat(after.get("stream").isNull()).isTrue();
@@ -290,9 +290,9 @@ class ClientCommandsTest extends ClientCommandsTestBase {
         .containsExactly("appender");
     run("module", "remove", module).assertSuccess();
     assertThat(run("module", "list", tenant, "--json").parseRows()).isEmpty();
-    run("stream", "remove", stream).assertSuccess();
+    run("stream", "remove", stream, "--discard-unread").assertSuccess();
     assertThat(run("stream", "list", tenant, "--json").parseRows()).isEmpty();
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     assertThat(run("tenant", "list", "--json").parseColumn("tenant")).doesNotContain(tenant);
   }
 

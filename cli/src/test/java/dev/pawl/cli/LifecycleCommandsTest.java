@@ -364,13 +364,13 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
             List.of("module", "rollback", module),
             List.of("module", "remove", module),
             List.of("stream", "list", tenant),
-            List.of("stream", "remove", stream),
+            List.of("stream", "remove", stream, "--discard-unread"),
             List.of("token", "list", tenant),
             List.of("token", "create", tenant, "--role", "read"),
             List.of("token", "revoke", tokenId),
             List.of("tenant", "usage", tenant),
             List.of("tenant", "quota", tenant),
-            List.of("tenant", "remove", tenant))) {
+            List.of("tenant", "remove", tenant, "--discard-unread"))) {
       CommandResult result = run(concatenate(command.toArray(String[]::new), "--token", token));
       assertThat(result.exitStatus()).as("%s: %s", command, result).isOne();
       assertThat(result.err()).as("%s", command).containsAnyOf("NOT_FOUND", "PERMISSION_DENIED");

@@ -108,7 +108,7 @@ class NarrowStreamTest {
 
         assertThat(useTenant("local")).isEqualTo(expected);
         run("module", "remove", "local/next/m");
-        run("stream", "remove", "local/next");
+        run("stream", "remove", "local/next", "--discard-unread");
         assertThat(run("tenant", "usage", "local", "--json").parseColumn("applied_message_count"))
             .containsExactly("120", "119");
       } finally {

@@ -64,7 +64,7 @@ class SkippedSequencesTest extends ClientCommandsTestBase {
     String target = "--target=" + directory.resolve("backups");
     run("backup", "create", target).assertSuccess();
     run("outputs", stream, "--subscription=default", "--exec=cat >/dev/null").assertSuccess();
-    run("tenant", "remove", tenant).assertSuccess();
+    run("tenant", "remove", tenant, "--discard-unread").assertSuccess();
     run("backup", "restore", target, "--tenant=" + tenant).assertSuccess();
     streamId = client.findStream(tenant, "gps").id();
     assertExpired(send(openSource(), 2));

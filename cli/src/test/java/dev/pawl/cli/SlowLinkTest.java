@@ -82,14 +82,14 @@ class SlowLinkTest {
       source delete @/gps first
       source list @/gps
       stream list @
-      stream remove @/gps
+      stream remove @/gps --discard-unread
       subscription create @/gps audit
       subscription delete @/gps default --discard-unread
       subscription list @/gps
       tenant create @-new
       tenant list
       tenant quota @ --timer-count 7
-      tenant remove @
+      tenant remove @ --discard-unread
       tenant usage @
       token create @ --role send
       token list @

@@ -284,9 +284,17 @@ public final class Admin {
     return catalog.call(new AcceptLoss(tenant)).names();
   }
 
-  /** Removes a tenant with its streams, instances, outputs and tokens. */
+  /**
+   * Removes a tenant with its streams, instances and tokens, or fails with {@link
+   * ErrorCode#CONFIRMATION_REQUIRED} while it has uncommitted outputs, dead letters or undelivered
+   * forwarded messages.
+   */
   public void removeTenant(String tenant) {
-    catalog.call(new RemoveTenant(tenant));
+    removeTenant(tenant, /* discardsUnread= */ false);
+  }
+
+  public void removeTenant(String tenant, boolean discardsUnread) {
+    catalog.call(new RemoveTenant(tenant, /* checksUnread= */ !discardsUnread));
   }
 
   /** Replaces all of a tenant's quotas. */
@@ -476,28 +484,45 @@ public final class Admin {
   }
 
   /**
-   * Removes a stream, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} while messages that it
-   * has forwarded to other streams are not delivered.
+   * Removes a stream, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} while it has
+   * uncommitted outputs or dead letters, or messages between it and another stream are not
+   * delivered.
    */
   public void removeStream(String tenant, String stream) {
     removeStream(tenant, stream, /* discardsForwarded= */ false);
   }
 
   public void removeStream(String tenant, String stream, boolean discardsForwarded) {
-    catalog.call(new RemoveStream(tenant, stream, /* checksForwarded= */ !discardsForwarded));
+    removeStream(tenant, stream, discardsForwarded, /* discardsUnread= */ false);
+  }
+
+  public void removeStream(
+      String tenant, String stream, boolean discardsForwarded, boolean discardsUnread) {
+    catalog.call(new RemoveStream(tenant, stream, !discardsForwarded, !discardsUnread));
   }
 
   /** See {@link CreateSubscription}. */
   public Subscription createSubscription(int streamId, String name, boolean replacesDefault) {
-    return catalog.call(new CreateSubscription(streamId, name, replacesDefault));
+    return createSubscription(streamId, name, replacesDefault, /* discardsUnread= */ false);
+  }
+
+  public Subscription createSubscription(
+      int streamId, String name, boolean replacesDefault, boolean discardsUnread) {
+    return catalog.call(new CreateSubscription(streamId, name, replacesDefault, !discardsUnread));
   }
 
   /** See {@link SetWebhook}. It generates the secret. */
   public Webhook setWebhook(
       int streamId, String name, String url, boolean replacesDefault, boolean rotatesSecret) {
+    return setWebhook(
+        streamId, name, url, replacesDefault, rotatesSecret, /* discardsUnread= */ false);
+  }
+
+  public Webhook setWebhook(
+      int streamId, String name, String url, boolean replacesDefault, boolean rotatesSecret, boolean discardsUnread) {
     return catalog.call(
         new SetWebhook(
-            new CreateSubscription(streamId, name, replacesDefault),
+            new CreateSubscription(streamId, name, replacesDefault, !discardsUnread),
             Webhook.generate(url),
             rotatesSecret));
   }
@@ -543,8 +568,8 @@ public final class Admin {
   }
 
   /**
-   * Deletes a subscription, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} if it is a
-   * stream's only one and has uncommitted outputs.
+   * Deletes a subscription, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} if no other one
+   * retains the outputs that it has not committed.
    */
   public void deleteSubscription(int streamId, String name) {
     deleteSubscription(streamId, name, /* discardsUnread= */ false);

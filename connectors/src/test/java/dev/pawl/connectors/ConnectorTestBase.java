@@ -185,7 +185,7 @@ abstract class ConnectorTestBase {
   }
 
   void replaceTenant(String backupId, String tenant) throws Exception {
-    client.getAdmin().removeTenant(tenant);
+    client.getAdmin().removeTenant(tenant, /* discardsUnread= */ true);
     restoreTenant(backupId, tenant);
   }
 

@@ -57,7 +57,7 @@ class ExpelledMemberTest extends ConnectorTestBase {
     paused.sendSignal("STOP");
     writeRounds(partition, route + "/", 2, 3);
     runSourceToEnd(partition, BY_PREFIX);
-    client.getAdmin().removeTenant("paused");
+    client.getAdmin().removeTenant("paused", /* discardsUnread= */ true);
     createStream("paused");
     writeRounds(partition, route + "/", 4, 4);
 

@@ -33,7 +33,7 @@ class RecreatedStreamTest extends ConnectorTestBase {
     waitForRounds(route, 1);
     source.sendSignal(signal);
     waitForExit(source);
-    client.getAdmin().removeTenant(name);
+    client.getAdmin().removeTenant(name, /* discardsUnread= */ true);
     createStream(name);
 
     setMessageRate(name + "-refused", 1000);
@@ -46,7 +46,7 @@ class RecreatedStreamTest extends ConnectorTestBase {
     writeRounds(partition, name + "-refused/events/", 2, 3);
     // The running source still has the id of the removed stream.
     waitForCommitAtEnd(name, partition);
-    client.getAdmin().removeTenant(name);
+    client.getAdmin().removeTenant(name, /* discardsUnread= */ true);
     createStream(name);
     writeRounds(partition, route + "/", 3, 3);
     waitForRounds(route, 3);
@@ -79,7 +79,7 @@ class RecreatedStreamTest extends ConnectorTestBase {
     writeRounds(partition, route + "/", 1, 1);
     runSourceToEnd(partition, BY_PREFIX);
     if (name.equals("existing")) {
-      client.getAdmin().removeTenant(name);
+      client.getAdmin().removeTenant(name, /* discardsUnread= */ true);
     }
     createStream(name);
     writeRounds(partition, route + "/", 2, 2);
@@ -100,7 +100,7 @@ class RecreatedStreamTest extends ConnectorTestBase {
     }
     long bound = Checkpoint.parse(kafka.fetchCommit("crashed", partition)).delivery().bound();
     int unknownCount = Math.toIntExact(LogPosition.getOffset(bound)) - KEY_COUNT;
-    client.getAdmin().removeTenant("crashed");
+    client.getAdmin().removeTenant("crashed", /* discardsUnread= */ true);
     createStream("crashed");
     writeRounds(partition, route + "/", 2, 3);
 
@@ -119,7 +119,7 @@ class RecreatedStreamTest extends ConnectorTestBase {
     TopicPartition partition = createPartition("kept");
     writeRounds(partition, route + "/", 1, 1);
     runSourceToEnd(partition, BY_PREFIX);
-    client.getAdmin().removeTenant("kept");
+    client.getAdmin().removeTenant("kept", /* discardsUnread= */ true);
     createStream("kept");
     startSource("kept", BY_PREFIX);
     writeRounds(partition, route + "/", 2, 2);
@@ -170,7 +170,7 @@ class RecreatedStreamTest extends ConnectorTestBase {
     writeRounds(partition, route + "/", 1, 1);
     runSourceToEnd(partition, BY_PREFIX);
     String backupId = createBackup();
-    client.getAdmin().removeTenant("second");
+    client.getAdmin().removeTenant("second", /* discardsUnread= */ true);
     replaceTenant(backupId, "first");
     writeRounds(partition, "first/events/", 1, 1);
 

@@ -133,7 +133,7 @@ class RestoredBrokerTest extends ConnectorTestBase {
     runSourceToEnd(partition, "--stream=" + route);
     kafka.createSnapshot();
     for (int round = 2; round <= 3; round++) {
-      client.getAdmin().removeTenant("namesake");
+      client.getAdmin().removeTenant("namesake", /* discardsUnread= */ true);
       createStream("namesake");
       writeRounds(partition, "", round, round);
       runSourceToEnd(partition, "--stream=" + route);

@@ -150,7 +150,7 @@ class RestoredSourceTest extends ConnectorTestBase {
 
   private static void replaceTenant(Backups backups, String backupId, String tenant)
       throws Exception {
-    client.getAdmin().removeTenant(tenant);
+    client.getAdmin().removeTenant(tenant, /* discardsUnread= */ true);
     backups.restoreBackup(ClusterAccess.of(client), backupId, tenant);
   }
 
@@ -164,8 +164,8 @@ class RestoredSourceTest extends ConnectorTestBase {
     writeRounds(partition, "", 1, 1);
     startSource("removed", "--stream=" + route);
     waitForCommitAtEnd("removed", partition);
-    client.getAdmin().removeTenant("removed");
-    client.getAdmin().removeTenant("unrelated");
+    client.getAdmin().removeTenant("removed", /* discardsUnread= */ true);
+    client.getAdmin().removeTenant("unrelated", /* discardsUnread= */ true);
 
     backups.restoreBackup(ClusterAccess.of(client), id, "unrelated");
     waitUntil("the source waits", () -> getLogText().contains("waits for stream " + route));

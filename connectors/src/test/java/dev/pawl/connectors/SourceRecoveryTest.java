@@ -37,12 +37,12 @@ class SourceRecoveryTest extends ConnectorTestBase {
     Route route = createStream("interim");
     TopicPartition partition = createPartition("interim");
     String backupId = createBackup();
-    client.getAdmin().removeTenant("interim");
+    client.getAdmin().removeTenant("interim", /* discardsUnread= */ true);
     createStream("interim");
     startNamedSource("interim", "interim", BY_PREFIX, 1);
     writeRounds(partition, route + "/", 1, 1);
     waitForCommitAtEnd("interim", partition);
-    client.getAdmin().removeTenant("interim");
+    client.getAdmin().removeTenant("interim", /* discardsUnread= */ true);
     createStream("interim");
     writeRounds(partition, route + "/", 2, 2);
     waitForCommitAtEnd("interim", partition);
@@ -304,7 +304,7 @@ class SourceRecoveryTest extends ConnectorTestBase {
     writeRounds(partition, "", 1, 1);
     try (ChildJvm _ = startNamedSource("waiting", "waiting", "--stream=" + route, 1)) {
       waitForCommitAtEnd("waiting", partition);
-      client.getAdmin().removeTenant("waiting");
+      client.getAdmin().removeTenant("waiting", /* discardsUnread= */ true);
       writeRounds(partition, "", 2, 2);
       waitUntil("the source backs off", () -> getLogText().contains("in 3200 ms"));
     }
@@ -324,7 +324,7 @@ class SourceRecoveryTest extends ConnectorTestBase {
     for (int index = 0; index < 4; index++) {
       waitForCommitAtEnd("fixed", new TopicPartition("fixed", index));
     }
-    client.getAdmin().removeTenant("fixed");
+    client.getAdmin().removeTenant("fixed", /* discardsUnread= */ true);
     writeRounds("fixed", List.of(""), 2, 2);
     waitUntil("the source backs off", () -> getLogText().contains("in 400 ms"));
 

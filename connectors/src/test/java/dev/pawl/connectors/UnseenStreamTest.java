@@ -40,7 +40,7 @@ class UnseenStreamTest extends ConnectorTestBase {
     Route route = createStream("first");
     TopicPartition partition = createPartition("first");
     String backupId = createBackup();
-    client.getAdmin().removeTenant("first");
+    client.getAdmin().removeTenant("first", /* discardsUnread= */ true);
     deliverRound(partition, route, 1);
     restoreTenant(backupId, "first");
 
@@ -138,7 +138,7 @@ class UnseenStreamTest extends ConnectorTestBase {
   }
 
   private static void recreateTenant(Route route) throws Exception {
-    client.getAdmin().removeTenant(route.tenant());
+    client.getAdmin().removeTenant(route.tenant(), /* discardsUnread= */ true);
     createStream(route.tenant());
   }
 

@@ -81,7 +81,7 @@ class WebhookConnectorTest {
     client
         .getAdmin()
         .listTenants()
-        .forEach(tenant -> client.getAdmin().removeTenant(tenant.name()));
+        .forEach(tenant -> client.getAdmin().removeTenant(tenant.name(), /* discardsUnread= */ true));
     receiver.close();
     assertThat(fixture.violations).isEmpty();
   }
@@ -137,7 +137,7 @@ class WebhookConnectorTest {
     sendRounds(streamId, 2);
     Backups backups = new Backups(ObjectStore.open(directory.resolve("backups").toString()));
     String backupId = backups.createBackup(ClusterAccess.of(client), false).id();
-    client.getAdmin().removeTenant("refusing");
+    client.getAdmin().removeTenant("refusing", /* discardsUnread= */ true);
     backups.restoreBackup(ClusterAccess.of(client), backupId, "refusing");
 
     int restoredId = client.findStream("refusing", STREAM).id();

@@ -136,7 +136,7 @@ class FormatFixtureTest {
               Polling.waitUntil(
                   Duration.ofMinutes(1), () -> readStateFiles().contains("after-the-upgrade")))
           .isTrue();
-      operator.getAdmin().removeTenant("after-the-upgrade");
+      operator.getAdmin().removeTenant("after-the-upgrade", /* discardsUnread= */ true);
     }
   }
 
@@ -171,7 +171,7 @@ class FormatFixtureTest {
     try (PawlClient reader =
         node.connect(Files.readString(directory.resolve(FormatFixture.TOKEN_FILE)))) {
       assertThat(reader.getAdmin().listTenants()).extracting(Tenant::name).containsExactly(TENANT);
-      assertThatThrownBy(() -> reader.getAdmin().removeStream(TENANT, STREAM))
+      assertThatThrownBy(() -> reader.getAdmin().removeStream(TENANT, STREAM, false, /* discardsUnread= */ true))
           .isInstanceOfSatisfying(
               PawlException.class,
               error -> assertThat(error.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED));

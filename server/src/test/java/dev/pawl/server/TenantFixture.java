@@ -78,13 +78,13 @@ final class TenantFixture {
   }
 
   void replaceTenant() {
-    admin.removeTenant(name);
+    admin.removeTenant(name, /* discardsUnread= */ true);
     admin.createTenant(name);
     createStream();
   }
 
   void removeStream() {
-    admin.removeStream(name, STREAM);
+    admin.removeStream(name, STREAM, false, /* discardsUnread= */ true);
   }
 
   void replaceStream() {

@@ -120,7 +120,7 @@ class TokenAccountabilityTest {
       admin.deleteSource("acme", STREAM, SOURCE);
       admin.eraseKey("acme", STREAM, KEY);
       assertThatThrownBy(() -> admin.removeModule("acme", STREAM, "absent"));
-      admin.removeStream("acme", STREAM);
+      admin.removeStream("acme", STREAM, false, /* discardsUnread= */ true);
 
       List<AuditEntry> entries = admin.listAuditEntries(null);
       assertThat(entries.subList(earlierCount, entries.size()))
@@ -148,7 +148,7 @@ class TokenAccountabilityTest {
     admin.createTenant("victim");
     admin.createTenant("curious");
     try (PawlClient client = connect(admin.createToken("curious", Role.ADMIN))) {
-      assertThatThrownBy(() -> client.getAdmin().removeStream("victim", STREAM));
+      assertThatThrownBy(() -> client.getAdmin().removeStream("victim", STREAM, false, /* discardsUnread= */ true));
       assertThatThrownBy(() -> client.getAdmin().listAuditEntries("victim"))
           .hasMessageContaining("outside the tenant");
 
@@ -162,7 +162,7 @@ class TokenAccountabilityTest {
     assertThat(callForOutcome(operator, new CatalogRequest.RecordChange(0, 1L, creation.change())))
         .startsWith("PERMISSION_DENIED");
 
-    admin.removeTenant("victim");
+    admin.removeTenant("victim", /* discardsUnread= */ true);
     assertThat(admin.listAuditEntries(null))
         .filteredOn(entry -> entry.toString().contains("victim"))
         .map(entry -> entry.tenant() + " " + entry.change().action())

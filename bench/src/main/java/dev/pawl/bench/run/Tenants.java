@@ -115,7 +115,7 @@ public final class Tenants {
   }
 
   void removeTenant(String name) {
-    admin.removeTenant(name);
+    admin.removeTenant(name, /* discardsUnread= */ true);
     createdNames.remove(name);
   }
 

@@ -51,7 +51,7 @@ class SourceOpenerTest {
 
       Backups backups = new Backups(ObjectStore.open(directory.toString()));
       String backupId = backups.createBackup(ClusterAccess.of(client), false).id();
-      client.getAdmin().removeTenant("restored");
+      client.getAdmin().removeTenant("restored", /* discardsUnread= */ true);
       backups.restoreBackup(ClusterAccess.of(client), backupId, "restored");
 
       int restoredId = client.findStream("restored", "events").id();

@@ -35,6 +35,48 @@ public final class RevisionRounds {
 
   private record HeldChange(Consumer<Failure> onFailure, Check check) {}
 
+  /** One request's part in the rounds of several streams. */
+  private static final class JointHold {
+    private final int streamCount;
+    private final Consumer<Failure> onFailure;
+    private final Check check;
+    private final List<Consumer<Runnable>> waitingRounds = new ArrayList<>();
+    private boolean isEnded;
+
+    JointHold(int streamCount, Consumer<Failure> onFailure, Check check) {
+      this.streamCount = streamCount;
+      this.onFailure = onFailure;
+      this.check = check;
+    }
+
+    void onHeld(Consumer<Runnable> onChecked) {
+      waitingRounds.add(onChecked);
+      if (isEnded) {
+        releaseRounds();
+      } else if (waitingRounds.size() == streamCount) {
+        check.start(this::finish);
+      }
+    }
+
+    void onFailed(Failure failure) {
+      finish(() -> onFailure.accept(failure));
+    }
+
+    private void finish(Runnable action) {
+      if (!isEnded) {
+        isEnded = true;
+        action.run();
+        releaseRounds();
+      }
+    }
+
+    private void releaseRounds() {
+      while (!waitingRounds.isEmpty()) {
+        waitingRounds.removeLast().accept(() -> {});
+      }
+    }
+  }
+
   private final CatalogWriter writer;
   private final RevisionBarrier barrier;
 
@@ -50,6 +92,7 @@ public final class RevisionRounds {
   private final Map<Integer, Boolean> unwrittenHolds = new LinkedHashMap<>();
   private final List<LongConsumer> holdListeners = new ArrayList<>();
   private boolean isCommitting;
+  private boolean isClosed;
 
   public RevisionRounds(CatalogWriter writer, RevisionBarrier barrier) {
     this.writer = writer;
@@ -76,8 +119,19 @@ public final class RevisionRounds {
     }
   }
 
+  /**
+   * Like {@link #checkWhileHeld}, for several streams, of which there is at least one. The action
+   * runs at once, since the rounds end at different times. They cannot deadlock: a request joins
+   * all of its rounds together, and waits only for rounds of earlier requests.
+   */
+  public void checkWhileAllHeld(List<Integer> streamIds, Consumer<Failure> onFailure, Check check) {
+    JointHold hold = new JointHold(streamIds.size(), onFailure, check);
+    streamIds.forEach(streamId -> checkWhileHeld(streamId, hold::onFailed, hold::onHeld));
+  }
+
   /** Answers every request that is still waiting, when the term has ended. */
   public void close() {
+    isClosed = true;
     roundsByStreamId.values().stream()
         .flatMap(rounds -> Stream.concat(rounds.next.stream(), rounds.running.stream()))
         .toList()
@@ -108,7 +162,7 @@ public final class RevisionRounds {
       Consumer<Runnable> onChecked =
           decision -> {
             decisions.add(decision);
-            if (decisions.size() == round.size()) {
+            if (decisions.size() == round.size() && !isClosed) {
               decisions.forEach(Runnable::run);
               finishRound(streamId, rounds);
             }

@@ -313,10 +313,8 @@ public final class CatalogService {
         unfinishedRestore.onRequest();
         changes.execute(attempt, command);
       }
-      case RemoveStream remove when remove.checksForwarded() && wouldChange(command) ->
-          removals.removeStream(attempt, remove, command);
-      case DeleteSubscription delete when delete.checksUnread() && wouldChange(command) ->
-          removals.deleteSubscription(attempt, delete, command);
+      case CatalogRequest<?> request when CheckedRemovals.needsCheck(request) ->
+          removals.decideRemoval(attempt, command, tryCommand(command));
       case RestoreObjects restore -> restoreObjects(attempt, restore);
       case UpgradeCluster upgrade ->
           ClusterUpgrade.pollNodes(

@@ -1,5 +1,19 @@
 package dev.pawl.control.service;
 
+import org.jspecify.annotations.Nullable;
+import dev.pawl.protocol.PartitionRequest.Undelivered;
+import dev.pawl.control.catalog.Row.TenantRow;
+import dev.pawl.protocol.Subscription;
+import java.util.stream.Stream;
+import dev.pawl.protocol.CatalogRequest.SetWebhook;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
+import dev.pawl.protocol.CatalogRequest;
+import java.util.BitSet;
+import java.util.ArrayList;
+import static java.util.stream.Collectors.joining;
+import dev.pawl.protocol.PartitionRequest.PassedOutputs;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.catalog.Catalog;
@@ -37,15 +51,41 @@ import java.util.function.Function;
 final class CheckedRemovals {
   /** The sum of the partitions' answers. */
   private static final class Totals {
-    final Set<Integer> unreadStreamIds = new TreeSet<>();
+    /** An entry for each stream and partition with unread outputs. */
+    final Set<PassedOutputs> unreadOutputs = new LinkedHashSet<>();
+
     long forwardedCount;
+    long deadLetterCount;
+
+    void add(Undelivered reply) {
+      Set<Integer> streamIds = new LinkedHashSet<>(reply.unreadStreamIds());
+      reply.passedOutputs().forEach(passed -> streamIds.remove(passed.streamId()));
+      streamIds.forEach(streamId -> unreadOutputs.add(new PassedOutputs(streamId, List.of())));
+      unreadOutputs.addAll(reply.passedOutputs());
+      forwardedCount += reply.forwardedCount();
+      deadLetterCount += reply.deadLetterCount();
+    }
   }
+
+  /** Gets the catalogs before and after a change, and throws to refuse it. */
+  private interface LossCheck {
+    void check(Catalog before, Catalog after, Totals totals);
+  }
+
+  private record Removal(
+      Attempt attempt,
+      Function<Transaction, Record> command,
+      BitSet partitions,
+      FindUndelivered query,
+      LossCheck check) {}
 
   private final CatalogWriter writer;
   private final PartitionPoller poller;
   private final RevisionRounds rounds;
   private final ChangeExecutor changes;
-  private final Set<Responder> pendingDeletions = new LinkedHashSet<>();
+
+  /** The requests whose poll is not part of a round. */
+  private final Set<Responder> pendingResponders = new LinkedHashSet<>();
 
   CheckedRemovals(
       CatalogWriter writer, PartitionPoller poller, RevisionRounds rounds, ChangeExecutor changes) {
@@ -55,132 +95,336 @@ final class CheckedRemovals {
     this.changes = changes;
   }
 
-  /** {@code command} deletes the subscription, and must succeed on the current catalog. */
-  void deleteSubscription(
-      Attempt attempt, DeleteSubscription request, Function<Transaction, Record> command) {
-    Catalog catalog = writer.getCatalog();
-    int streamId = request.streamId();
-    Collection<StreamRow> scope =
-        streamId == PartitionRequest.ALL_STREAMS
-            ? catalog.getStreams()
-            : List.of(requireNonNull(catalog.findStreamRow(streamId)));
-    if (!catalog.isEnabled(ClusterFeature.TARGET_CHECKS)
-        || scope.stream()
-            .noneMatch(stream -> countSubscriptions(catalog, stream.definition()) == 1)) {
-      changes.execute(attempt, command);
-      return;
-    }
-    int subscriptionId =
-        requireNonNull(StaleTargetCheck.findSubscription(catalog, streamId, request.name())).id();
-    pendingDeletions.add(attempt.responder());
-    pollPartitions(
-        attempt,
-        new FindUndelivered(streamId, subscriptionId),
-        command,
-        CheckedRemovals::requireUnreadRetained,
-        decision -> {
-          pendingDeletions.remove(attempt.responder());
-          decision.run();
-        });
+  /** Returns whether {@code request} may discard data, and its caller has not confirmed that. */
+  static boolean needsCheck(CatalogRequest<?> request) {
+    return switch (request) {
+      case RemoveTenant remove -> remove.checksUnread();
+      case RemoveStream remove -> remove.checksForwarded() || remove.checksUnread();
+      case DeleteSubscription delete -> delete.checksUnread();
+      case CreateSubscription create -> create.replacesDefault() && create.checksUnread();
+      case SetWebhook set -> needsCheck(set.subscription());
+      default -> false;
+    };
   }
 
   /**
-   * Like {@link #deleteSubscription}. The stream is held, so it forwards nothing after the check.
+   * Decides a request that {@link #needsCheck}.
+   *
+   * @param trial what {@code command} writes to the current catalog, or null if it is refused
    */
-  void removeStream(Attempt attempt, RemoveStream request, Function<Transaction, Record> command) {
-    Catalog catalog = writer.getCatalog();
-    if (!catalog.isEnabled(ClusterFeature.TARGET_CHECKS)
-        || catalog.getStreams(requireNonNull(catalog.findTenant(request.tenant()))).size() == 1) {
+  void decideRemoval(
+      Attempt attempt, Function<Transaction, Record> command, @Nullable Transaction trial) {
+    if (trial == null || !writer.getCatalog().isEnabled(ClusterFeature.TARGET_CHECKS)) {
       changes.execute(attempt, command);
       return;
     }
-    int streamId = requireNonNull(catalog.findStream(request.tenant(), request.stream())).id();
-    rounds.checkWhileHeld(
-        streamId,
-        failure -> failCheck(attempt, failure),
-        onChecked ->
-            pollPartitions(
-                attempt,
-                new FindUndelivered(streamId, PartitionRequest.UNCHECKED),
-                command,
-                (_, totals) -> requireDelivered(request, totals),
-                onChecked));
+    Catalog after = trial.getCatalog();
+    switch (attempt.request()) {
+      case RemoveTenant remove -> removeTenant(attempt, remove, command);
+      case RemoveStream remove -> removeStream(attempt, remove, command);
+      case DeleteSubscription delete -> deleteSubscription(attempt, delete, command);
+      case CreateSubscription create -> replaceDefault(attempt, create, command, after);
+      case SetWebhook set -> replaceDefault(attempt, set.subscription(), command, after);
+      default -> throw new IllegalArgumentException(attempt.request().getClass() + " has no check");
+    }
   }
 
   /** Answers every request that is still waiting, when the term has ended. */
   void close() {
-    pendingDeletions.forEach(CatalogWriter::failAsNotLeader);
+    pendingResponders.forEach(CatalogWriter::failAsNotLeader);
   }
 
-  /** {@code check} gets the catalog after {@code command}, and throws to refuse the change. */
-  private void pollPartitions(
+  private void deleteSubscription(
+      Attempt attempt, DeleteSubscription request, Function<Transaction, Record> command) {
+    Subscription subscription =
+        requireNonNull(
+            StaleTargetCheck.findSubscription(
+                writer.getCatalog(), request.streamId(), request.name()));
+    removeSubscriptions(
+        attempt, command, new FindUndelivered(request.streamId(), subscription.id()));
+  }
+
+  /** A new subscription retains every output, so that needs no poll. */
+  private void replaceDefault(
       Attempt attempt,
-      FindUndelivered query,
+      CreateSubscription request,
       Function<Transaction, Record> command,
-      BiConsumer<Catalog, Totals> check,
-      Consumer<Runnable> onChecked) {
-    Totals totals = new Totals();
-    Function<Transaction, Record> checkedCommand =
-        transaction -> {
-          Record result = command.apply(transaction);
-          check.accept(transaction.getCatalog(), totals);
-          return result;
-        };
-    poller.poll(
+      Catalog after) {
+    Catalog before = writer.getCatalog();
+    int streamId = request.streamId();
+    Stream<Integer> streamIds =
+        streamId == PartitionRequest.ALL_STREAMS
+            ? before.getStreams().stream().map(stream -> stream.definition().id())
+            : Stream.of(streamId);
+    if (StaleTargetCheck.findSubscription(before, streamId, request.name()) == null
+        || streamIds.noneMatch(id -> hasLostSubscription(before, after, id))) {
+      changes.execute(attempt, command);
+    } else {
+      removeSubscriptions(
+          attempt,
+          command,
+          new FindUndelivered(
+              streamId,
+              PartitionRequest.UNCHECKED,
+              Principal.ALL_TENANTS,
+              /* selectsDefault= */ true));
+    }
+  }
+
+  private void removeSubscriptions(
+      Attempt attempt, Function<Transaction, Record> command, FindUndelivered query) {
+    Catalog catalog = writer.getCatalog();
+    BitSet partitions =
         query.streamId() == PartitionRequest.ALL_STREAMS
-            ? writer.getCatalog().getPartitions()
-            : writer.getCatalog().getStreamPartitions(query.streamId()),
-        query,
+            ? catalog.getPartitions()
+            : catalog.getStreamPartitions(query.streamId());
+    Removal removal =
+        new Removal(attempt, command, partitions, query, CheckedRemovals::requireUnreadRetained);
+    pollWithoutHold(removal, totals -> execute(removal, totals));
+  }
+
+  private void removeTenant(
+      Attempt attempt, RemoveTenant request, Function<Transaction, Record> command) {
+    Catalog catalog = writer.getCatalog();
+    int tenantId = requireNonNull(catalog.findTenant(request.tenant())).id();
+    if (catalog.getRestores().isRestoringTenant(tenantId)) {
+      // The backup still has all of its data.
+      changes.execute(attempt, command);
+      return;
+    }
+    removeStreams(
+        request.tenant(),
+        new Removal(
+            attempt,
+            command,
+            catalog.getTenantPartitions(tenantId),
+            new FindUndelivered(
+                PartitionRequest.ALL_STREAMS, PartitionRequest.UNCHECKED, tenantId, false),
+            (before, after, totals) ->
+                requireNothingUndelivered(attempt, before, after, totals, true, true)));
+  }
+
+  private void removeStream(
+      Attempt attempt, RemoveStream request, Function<Transaction, Record> command) {
+    Catalog catalog = writer.getCatalog();
+    StreamDefinition stream =
+        requireNonNull(catalog.findStream(request.tenant(), request.stream()));
+    if (!request.checksUnread() && listStreamIds(request.tenant()).size() == 1) {
+      changes.execute(attempt, command);
+      return;
+    }
+    Removal removal =
+        new Removal(
+            attempt,
+            command,
+            request.checksForwarded()
+                ? catalog.getTenantPartitions(stream.tenantId())
+                : catalog.getStreamPartitions(stream.id()),
+            new FindUndelivered(stream.id(), PartitionRequest.UNCHECKED),
+            (before, after, totals) ->
+                requireNothingUndelivered(
+                    attempt,
+                    before,
+                    after,
+                    totals,
+                    request.checksUnread(),
+                    request.checksForwarded()));
+    if (request.checksForwarded()) {
+      removeStreams(request.tenant(), removal);
+    } else {
+      rounds.checkWhileHeld(
+          stream.id(),
+          failure -> failCheck(attempt, failure),
+          onChecked -> poll(removal, onChecked, totals -> execute(removal, totals)));
+    }
+  }
+
+  /**
+   * Holds all of the tenant's streams, since any could forward to a removed one after the check. A
+   * first poll spares them the hold if the removal is refused, or a partition is unavailable.
+   */
+  private void removeStreams(String tenant, Removal removal) {
+    Attempt attempt = removal.attempt();
+    List<Integer> streamIds = listStreamIds(tenant);
+    if (streamIds.isEmpty()) {
+      changes.execute(attempt, removal.command());
+      return;
+    }
+    Consumer<Totals> decision =
+        totals -> {
+          if (streamIds.containsAll(listStreamIds(tenant))) {
+            execute(removal, totals);
+          } else {
+            attempt
+                .responder()
+                .fail(ErrorCode.UNAVAILABLE, "nothing was changed: the tenant has a new stream");
+          }
+        };
+    pollWithoutHold(
+        removal,
+        totals -> {
+          if (isRefused(removal, totals)) {
+            execute(removal, totals);
+          } else {
+            rounds.checkWhileAllHeld(
+                streamIds,
+                failure -> failCheck(attempt, failure),
+                onChecked -> poll(removal, onChecked, decision));
+          }
+        });
+  }
+
+  private List<Integer> listStreamIds(String tenant) {
+    Catalog catalog = writer.getCatalog();
+    TenantRow row = catalog.findTenant(tenant);
+    return row == null
+        ? List.of()
+        : catalog.getStreams(row).stream().map(stream -> stream.definition().id()).toList();
+  }
+
+  private void pollWithoutHold(Removal removal, Consumer<Totals> decision) {
+    Responder responder = removal.attempt().responder();
+    pendingResponders.add(responder);
+    poll(
+        removal,
+        action -> {
+          pendingResponders.remove(responder);
+          action.run();
+        },
+        decision);
+  }
+
+  /** Passes {@code onChecked} an action that runs {@code decision}, or fails the request. */
+  private void poll(Removal removal, Consumer<Runnable> onChecked, Consumer<Totals> decision) {
+    Totals totals = new Totals();
+    poller.poll(
+        removal.partitions(),
+        removal.query(),
         RevisionBarrier.HEDGE_INTERVAL_MILLIS,
         RevisionBarrier.TIMEOUT_MILLIS,
-        (_, reply) -> {
-          totals.unreadStreamIds.addAll(reply.unreadStreamIds());
-          totals.forwardedCount += reply.forwardedCount();
-        },
+        (_, reply) -> totals.add(reply),
         laggingPartitions ->
             onChecked.accept(
                 laggingPartitions.isEmpty()
-                    ? () -> changes.execute(attempt, checkedCommand)
+                    ? () -> decision.accept(totals)
                     : () ->
-                        failCheck(attempt, RevisionRounds.createLagFailure(laggingPartitions))));
+                        failCheck(
+                            removal.attempt(),
+                            RevisionRounds.createLagFailure(laggingPartitions))));
+  }
+
+  private void execute(Removal removal, Totals totals) {
+    changes.execute(removal.attempt(), transaction -> runChecked(removal, totals, transaction));
+  }
+
+  private boolean isRefused(Removal removal, Totals totals) {
+    try {
+      var _ = runChecked(removal, totals, new Transaction(writer.getCatalog()));
+      return false;
+    } catch (PawlException _) {
+      return true;
+    }
+  }
+
+  private Record runChecked(Removal removal, Totals totals, Transaction transaction) {
+    Record result = removal.command().apply(transaction);
+    removal.check().check(writer.getCatalog(), transaction.getCatalog(), totals);
+    return result;
   }
 
   private static void failCheck(Attempt attempt, Failure failure) {
-    String option =
-        attempt.request() instanceof RemoveStream ? "--discard-forwarded" : "--discard-unread";
+    String options =
+        attempt.request() instanceof RemoveStream remove
+            ? describeOptions(remove.checksUnread(), remove.checksForwarded())
+            : describeOptions(true, false);
     attempt
         .responder()
         .fail(
             failure.code() == ErrorCode.UNAVAILABLE
                 ? Failure.of(
-                    failure.code(), failure.message() + ", or skip the check with " + option)
+                    failure.code(), failure.message() + ", or skip the check with " + options)
                 : failure);
   }
 
-  private static void requireUnreadRetained(Catalog catalog, Totals totals) {
-    for (int streamId : totals.unreadStreamIds) {
-      StreamDefinition stream = catalog.findStream(streamId);
-      if (stream != null && countSubscriptions(catalog, stream) == 0) {
+  /** The subscriptions are read now, since a concurrent change may have deleted another one. */
+  private static void requireUnreadRetained(Catalog before, Catalog after, Totals totals) {
+    for (PassedOutputs unread : totals.unreadOutputs) {
+      StreamDefinition stream = after.findStream(unread.streamId());
+      if (stream != null
+          && hasLostSubscription(before, after, stream.id())
+          && unread.subscriptionIds().containsAll(listSubscriptionIds(after, stream.id()))) {
         throw new PawlException(
             ErrorCode.CONFIRMATION_REQUIRED,
-            ("only this subscription retains outputs of stream %s/%s that it has not committed; read"
-                    + " them, create another subscription, or discard them with --discard-unread")
-                .formatted(stream.tenant(), stream.name()));
+            ("only the subscription to delete retains outputs of stream %s/%s that it has not"
+                    + " committed; read them, create another subscription, or discard them with %s")
+                .formatted(stream.tenant(), stream.name(), describeOptions(true, false)));
       }
     }
   }
 
-  private static void requireDelivered(RemoveStream request, Totals totals) {
-    if (totals.forwardedCount > 0) {
+  private static void requireNothingUndelivered(
+      Attempt attempt,
+      Catalog before,
+      Catalog after,
+      Totals totals,
+      boolean checksUnread,
+      boolean checksForwarded) {
+    List<String> losses = new ArrayList<>();
+    if (checksUnread) {
+      totals.unreadOutputs.stream()
+          .map(unread -> before.findStream(unread.streamId()))
+          .filter(stream -> stream != null && after.findStream(stream.id()) == null)
+          .findFirst()
+          .ifPresent(
+              stream ->
+                  losses.add(
+                      "outputs of stream %s/%s that a subscription has not committed"
+                          .formatted(stream.tenant(), stream.name())));
+      if (totals.deadLetterCount > 0) {
+        losses.add(totals.deadLetterCount + " dead letters");
+      }
+    }
+    boolean hasUnread = !losses.isEmpty();
+    boolean hasForwarded = checksForwarded && totals.forwardedCount > 0;
+    if (hasForwarded) {
+      losses.add(totals.forwardedCount + " forwarded messages that are not delivered yet");
+    }
+    if (!losses.isEmpty()) {
       throw new PawlException(
           ErrorCode.CONFIRMATION_REQUIRED,
-          ("%d messages that stream %s/%s has forwarded are not delivered yet; stop its input and"
-                  + " retry, or discard them with --discard-forwarded")
-              .formatted(totals.forwardedCount, request.tenant(), request.stream()));
+          "the removal would discard %s; stop the input, process them and retry, or pass %s"
+              .formatted(
+                  String.join(", and ", losses),
+                  attempt.request() instanceof RemoveStream
+                      ? describeOptions(hasUnread, hasForwarded)
+                      : describeOptions(true, false)));
     }
   }
 
-  private static int countSubscriptions(Catalog catalog, StreamDefinition stream) {
-    return stream.subscriptions().size() + catalog.getSubscriptionRows().size();
+  private static String describeOptions(boolean discardsUnread, boolean discardsForwarded) {
+    List<String> names = new ArrayList<>();
+    if (discardsUnread) {
+      names.add("unread");
+    }
+    if (discardsForwarded) {
+      names.add("forwarded");
+    }
+    return "%s (%s over HTTP)"
+        .formatted(
+            names.stream().map(name -> "--discard-" + name).collect(joining(" ")),
+            names.stream().map(name -> "discard_" + name + "=true").collect(joining("&")));
+  }
+
+  private static boolean hasLostSubscription(Catalog before, Catalog after, int streamId) {
+    return !listSubscriptionIds(after, streamId).containsAll(listSubscriptionIds(before, streamId));
+  }
+
+  /** Lists the subscriptions that retain the outputs of an existing stream. */
+  private static List<Integer> listSubscriptionIds(Catalog catalog, int streamId) {
+    return Stream.concat(
+            requireNonNull(catalog.findStream(streamId)).subscriptions().stream(),
+            catalog.getClusterSubscriptions().stream())
+        .map(Subscription::id)
+        .toList();
   }
 }

@@ -306,12 +306,20 @@ public final class RetainedLog implements RowKind {
 
   /** Returns false only if no output of a stream, or of all streams, follows a sequence. */
   public boolean mayHaveOutputsAfter(int streamId, long sequence) {
+    return mayHaveOutputsBetween(streamId, sequence, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #mayHaveOutputsAfter}, for ({@code afterSequence}, {@code throughSequence}]. */
+  public boolean mayHaveOutputsBetween(int streamId, long afterSequence, long throughSequence) {
     StoredQueue<Retained> queue = findStoredQueue(streamId, false);
-    if (queue != null && queue.mayHaveAfter(Retained.createProbe(streamId, sequence))) {
+    if (queue != null
+        && queue.mayHaveBetween(
+            Retained.createProbe(streamId, afterSequence),
+            Retained.createProbe(streamId, throughSequence))) {
       return true;
     }
-    for (RecentQueue recent : recentEntries.listQueues(streamId, false, sequence)) {
-      if (recent.openCursor(sequence).hasEntryThrough(Long.MAX_VALUE)) {
+    for (RecentQueue recent : recentEntries.listQueues(streamId, false, afterSequence)) {
+      if (recent.openCursor(afterSequence).hasEntryThrough(throughSequence)) {
         return true;
       }
     }

@@ -54,6 +54,8 @@ public final class UsageFeature implements Feature {
     requests.add(
         GetModuleUsage.class, (call, request) -> usage.getModuleUsage(call, request.modules()));
     requests.add(GetTotals.class, usage::getTotals);
-    requests.add(FindUndelivered.class, usage::findUndelivered);
+    requests.add(
+        FindUndelivered.class,
+        new UndeliveredSearch(term.state(), term.loop().directory())::findUndelivered);
   }
 }

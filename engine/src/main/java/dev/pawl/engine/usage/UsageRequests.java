@@ -77,28 +77,6 @@ final class UsageRequests {
         new Usage(streams.select(streamId).stream().map(this::describeUsage).toList()));
   }
 
-  void findUndelivered(Call call, FindUndelivered request) {
-    int streamId = request.streamId();
-    Streams streams = state.getStreams();
-    StreamState scope = streams.find(streamId);
-    long cursor = scope == null ? 0 : scope.getCursor(request.subscriptionId());
-    List<Integer> unreadStreamIds =
-        streams.select(streamId).stream()
-            .filter(stream -> stream.getUsage().get(Resource.BACKLOG_BYTES) > 0)
-            .map(StreamState::getId)
-            .filter(id -> state.getRetained().mayHaveOutputsAfter(id, cursor))
-            .toList();
-    Definitions definitions = directory.getDefinitions();
-    long forwardedCount =
-        state.getOutboxes().getQueues().stream()
-            .filter(queue -> queue.getId().streamId() == streamId)
-            .filter(queue -> queue.getId().destinationStreamId() != streamId)
-            .filter(queue -> definitions.findStream(queue.getId().destinationStreamId()) != null)
-            .mapToLong(OutboxQueue::getCount)
-            .sum();
-    call.replyAfterConfirmation(new Undelivered(unreadStreamIds, forwardedCount));
-  }
-
   void getTotals(Call call, GetTotals request) {
     int tenantId = request.tenantId();
     call.getPrincipal().require(Principal.Role.READ, tenantId);

@@ -32,19 +32,22 @@ final class SubscriptionEndpoints {
                 "PUT",
                 "/v1" + SUBSCRIPTION,
                 binder.bindClient(SubscriptionEndpoints::createSubscription),
-                "replace_default")
+                "replace_default",
+"discard_unread")
             .allowRepeat(),
         Route.of(
                 "PUT",
                 STREAM + SUBSCRIPTION,
                 binder.bindClient(SubscriptionEndpoints::createSubscription),
-                "replace_default")
+                "replace_default",
+"discard_unread")
             .allowRepeat(),
         Route.of(
                 "PUT",
                 STREAM + SUBSCRIPTION + "/webhook",
                 binder.bindClient(SubscriptionEndpoints::setWebhook),
                 "replace_default",
+                "discard_unread",
                 "rotate_secret",
                 "change_id")
             .withInputs(BODY),
@@ -91,22 +94,24 @@ final class SubscriptionEndpoints {
 
   static void createSubscription(Exchange exchange, TokenClient client) throws IOException {
     boolean replacesDefault = exchange.getBooleanParameter("replace_default", false);
+    boolean discardsUnread = exchange.getBooleanParameter("discard_unread", false);
     client
         .getClient()
         .getAdmin()
-        .createSubscription(findScope(exchange, client), getName(exchange), replacesDefault);
+        .createSubscription(findScope(exchange, client), getName(exchange), replacesDefault, discardsUnread);
     exchange.respond(Responses.createEmpty());
   }
 
   static void setWebhook(Exchange exchange, TokenClient client) throws IOException {
     String url = JsonBodies.readStrings(exchange, "url").getFirst();
     boolean replacesDefault = exchange.getBooleanParameter("replace_default", false);
+    boolean discardsUnread = exchange.getBooleanParameter("discard_unread", false);
     boolean rotatesSecret = exchange.getBooleanParameter("rotate_secret", false);
     String name = getName(exchange);
     Webhook webhook =
         client
             .getAdmin(exchange)
-            .setWebhook(client.findStreamId(exchange), name, url, replacesDefault, rotatesSecret);
+            .setWebhook(client.findStreamId(exchange), name, url, replacesDefault, rotatesSecret, discardsUnread);
     exchange.respond(Responses.createJson(Rows.describeWebhook(name, webhook)));
   }
 

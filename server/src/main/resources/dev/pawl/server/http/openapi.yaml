@@ -121,6 +121,7 @@ paths:
       summary: Creates a subscription to one stream at the oldest retained output, unless it exists.
       parameters:
         - { name: replace_default, in: query, schema: { type: boolean, default: false }, description: "Deletes the subscriptions named default in its scope, so that they retain nothing." }
+        - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "With replace_default, deletes it even if no other subscription retains its uncommitted outputs." }
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
@@ -146,6 +147,7 @@ paths:
       summary: Creates the subscription unless it exists, and sets the URL to which its outputs are posted.
       parameters:
         - { name: replace_default, in: query, schema: { type: boolean, default: false }, description: "Deletes the stream's subscription named default, so that it retains nothing." }
+        - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "With replace_default, deletes it even if no other subscription retains its uncommitted outputs." }
         - { name: rotate_secret, in: query, schema: { type: boolean, default: false }, description: "Replaces the secret of an existing webhook." }
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       requestBody:
@@ -203,6 +205,7 @@ paths:
       summary: Creates a subscription to all tenants at the oldest retained output, unless it exists.
       parameters:
         - { name: replace_default, in: query, schema: { type: boolean, default: false }, description: "Deletes the subscriptions named default in its scope, so that they retain nothing." }
+        - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "With replace_default, deletes it even if no other subscription retains its uncommitted outputs." }
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
@@ -472,6 +475,7 @@ paths:
       x-commands: [tenant remove]
       summary: Removes a tenant with its streams, instances, outputs and tokens.
       parameters:
+        - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "Removes it even if it has uncommitted outputs, dead letters or undelivered forwarded messages." }
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "204": { description: Success }
@@ -722,7 +726,8 @@ paths:
       summary: Removes a stream with its modules, instances and outputs.
       parameters:
         - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
-        - { name: discard_forwarded, in: query, schema: { type: boolean, default: false }, description: "Removes it even if messages that it has forwarded are not delivered yet." }
+        - { name: discard_forwarded, in: query, schema: { type: boolean, default: false }, description: "Removes it even if messages forwarded from or to it are not delivered yet." }
+        - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "Removes it even if it has uncommitted outputs or dead letters." }
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }

@@ -280,7 +280,7 @@ class AdministrationApiTest extends HttpTestBase {
     assertThat(caller.getJson("/modules/echo/instances/k/replay").get("matches").asBoolean())
         .isTrue();
 
-    caller.callSuccessfully("DELETE", "", "");
+    caller.callSuccessfully("DELETE", "?discard_unread=true", "");
     assertProblem(caller.call("POST", "/messages", MESSAGE), 404, "NOT_FOUND");
   }
 
@@ -547,7 +547,7 @@ class AdministrationApiTest extends HttpTestBase {
                 .asText();
     admin.callSuccessfully("DELETE", "/subscriptions/default" + query, "");
     int repeatStatus = admin.call("DELETE", "/subscriptions/default" + query, "").statusCode();
-    admin.callSuccessfully("DELETE", "", "");
+    admin.callSuccessfully("DELETE", "?discard_unread=true", "");
 
     int deployStatus =
         admin.call("PUT", "/modules/echo" + query, "export function onMessage() {}").statusCode();

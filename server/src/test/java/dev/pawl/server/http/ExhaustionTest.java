@@ -71,7 +71,7 @@ class ExhaustionTest extends HttpTestBase {
     closeSockets();
     client.close();
     try (PawlClient operatorClient = cluster.connect()) {
-      operatorClient.getAdmin().removeTenant(TENANT);
+      operatorClient.getAdmin().removeTenant(TENANT, /* discardsUnread= */ true);
     }
   }
 
@@ -178,7 +178,7 @@ class ExhaustionTest extends HttpTestBase {
             })
         .hasMessageContaining("pool module_bytes");
 
-    admin.removeStream(TENANT, "s");
+    admin.removeStream(TENANT, "s", false, /* discardsUnread= */ true);
     waitUntilPoolHolds("module_bytes", used -> used <= usedBefore);
   }
 

@@ -187,14 +187,14 @@ class HttpApiTest extends HttpTestBase {
     try (PawlClient client = cluster.connect()) {
       for (String[] headers : new String[][] {{}, {"Idempotency-Key", "upload"}}) {
         caller.callSuccessfully("POST", "/messages", MESSAGE);
-        client.getAdmin().removeStream("recreated", "gps");
+        client.getAdmin().removeStream("recreated", "gps", false, /* discardsUnread= */ true);
         client
             .getAdmin()
             .deployModule("recreated", "gps", "echo", WatCompiler.compile(ECHO_WAT), false);
         caller.callSuccessfully("POST", "/messages", createBatch(5), headers);
         assertThat(readEventFields(caller, "data", "")).hasSize(5);
       }
-      client.getAdmin().removeStream("recreated", "gps");
+      client.getAdmin().removeStream("recreated", "gps", false, /* discardsUnread= */ true);
     }
     assertProblem(caller.call("POST", "/messages", MESSAGE), 404, "NOT_FOUND");
   }

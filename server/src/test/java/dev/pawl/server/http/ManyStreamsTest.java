@@ -71,7 +71,7 @@ class ManyStreamsTest extends HttpTestBase {
     assertThat(ids.strip()).matches("\\{\"ids\":(\\[[1-9][0-9]*,0]),\"first_ids\":\\1}");
     String path = "namesake/gps@" + ids.substring(ids.indexOf('[') + 1, ids.indexOf(','));
     sender.callSuccessfully("POST", "/v1/messages", createMessage(path, "a", 1));
-    operator.callSuccessfully("DELETE", "/v1/tenants/namesake", "");
+    operator.callSuccessfully("DELETE", "/v1/tenants/namesake?discard_unread=true", "");
     Caller namesake = createTenant("namesake");
 
     String body = createMessage("namesake/gps", "a", 2) + createMessage(path, "a", 3);
@@ -198,7 +198,7 @@ class ManyStreamsTest extends HttpTestBase {
             .callSuccessfully("POST", "/messages", MESSAGE);
       }
       assertThat(readEventFields(caller, "data", "")).hasSize(3);
-      operator.callSuccessfully("DELETE", "/v1/tenants/again", "");
+      operator.callSuccessfully("DELETE", "/v1/tenants/again?discard_unread=true", "");
     }
   }
 

@@ -120,7 +120,7 @@ final class FaultRun {
           cluster == null || mayLoseHistory(cluster),
           injector == null ? _ -> true : injector::namesDamagedFile);
       if (violations.getCount() == 0) {
-        workload.client().getAdmin().removeTenant(workload.tenant());
+        workload.client().getAdmin().removeTenant(workload.tenant(), /* discardsUnread= */ true);
       }
     } catch (ExecutionException | TimeoutException | IOException | PawlException e) {
       violations.add(Guarantee.PROGRESS, "the run could not finish: " + e.getMessage());

@@ -84,6 +84,6 @@ final class HostileLoad {
   }
 
   void removeTenants() {
-    names.forEach(admin::removeTenant);
+    names.forEach(name -> admin.removeTenant(name, /* discardsUnread= */ true));
   }
 }

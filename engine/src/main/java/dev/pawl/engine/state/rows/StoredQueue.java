@@ -190,9 +190,11 @@ public final class StoredQueue<E extends Comparable<E>> {
     return entry != null && entry.compareTo(probe) == 0 ? entry : null;
   }
 
-  /** Returns false only if no entry follows {@code after}. */
-  public boolean mayHaveAfter(E after) {
-    return reachesGap(after) || window.higherKey(after) != null;
+  /** Returns false only if no entry is in ({@code after}, {@code through}]. */
+  public boolean mayHaveBetween(E after, E through) {
+    E next = window.higherKey(after);
+    return (next != null && next.compareTo(through) <= 0)
+        || (gap != null && reachesGap(after) && gap.after().compareTo(through) < 0);
   }
 
   private boolean reachesGap(E after) {
