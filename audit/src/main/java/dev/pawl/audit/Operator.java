@@ -185,7 +185,10 @@ final class Operator implements AutoCloseable {
 
   Answer removeStream(String tenant) {
     return callJava(
-        "remove_stream", returnDone(client -> client.getAdmin().removeStream(tenant, STREAM, false, /* discardsUnread= */ true)));
+        "remove_stream",
+        returnDone(
+            client ->
+                client.getAdmin().removeStream(tenant, STREAM, false, /* discardsUnread= */ true)));
   }
 
   Answer removeModule(String tenant) {

@@ -75,7 +75,9 @@ final class StreamCommand {
 
     @Override
     public void run(PawlClient client, Printer printer) {
-      client.getAdmin().removeStream(name.tenant(), name.stream(), discardsForwarded, discardsUnread);
+      client
+          .getAdmin()
+          .removeStream(name.tenant(), name.stream(), discardsForwarded, discardsUnread);
       printer.printOutcome("Removed stream " + name + ".", createRow(name));
     }
   }

@@ -61,7 +61,8 @@ final class SubscriptionCommand {
 
     @Option(
         names = "--discard-unread",
-        description = "Deletes those even if no other subscription retains their uncommitted outputs.")
+        description =
+            "Deletes those even if no other subscription retains their uncommitted outputs.")
     private boolean discardsUnread;
 
     @Option(
@@ -88,7 +89,13 @@ final class SubscriptionCommand {
         Webhook webhook =
             client
                 .getAdmin()
-                .setWebhook(streamId, getName(), webhookUrl, replacesDefault, rotatesSecret, discardsUnread);
+                .setWebhook(
+                    streamId,
+                    getName(),
+                    webhookUrl,
+                    replacesDefault,
+                    rotatesSecret,
+                    discardsUnread);
         printer.printRecord(Rows.describeWebhook(getName(), webhook));
       }
     }

@@ -233,7 +233,9 @@ class BackupRacesTest extends BackupTestBase {
                       Duration.ofMinutes(1),
                       () ->
                           countInstances("acme/depots/counter") == 1
-                              && tryRun("stream", "remove", "acme/router", "--discard-unread").exitStatus() == 0))
+                              && tryRun("stream", "remove", "acme/router", "--discard-unread")
+                                      .exitStatus()
+                                  == 0))
               .isTrue();
         };
 

@@ -519,7 +519,12 @@ public final class Admin {
   }
 
   public Webhook setWebhook(
-      int streamId, String name, String url, boolean replacesDefault, boolean rotatesSecret, boolean discardsUnread) {
+      int streamId,
+      String name,
+      String url,
+      boolean replacesDefault,
+      boolean rotatesSecret,
+      boolean discardsUnread) {
     return catalog.call(
         new SetWebhook(
             new CreateSubscription(streamId, name, replacesDefault, !discardsUnread),

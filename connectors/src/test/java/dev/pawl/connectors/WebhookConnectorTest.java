@@ -81,7 +81,8 @@ class WebhookConnectorTest {
     client
         .getAdmin()
         .listTenants()
-        .forEach(tenant -> client.getAdmin().removeTenant(tenant.name(), /* discardsUnread= */ true));
+        .forEach(
+            tenant -> client.getAdmin().removeTenant(tenant.name(), /* discardsUnread= */ true));
     receiver.close();
     assertThat(fixture.violations).isEmpty();
   }

@@ -1,20 +1,5 @@
 package dev.pawl.server;
 
-import dev.pawl.protocol.Subscription;
-import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.protocol.PawlException;
-import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.PartitionRequest;
-import dev.pawl.server.local.LocalClusterSpec;
-import dev.pawl.server.local.LocalCluster;
-import java.util.List;
-import dev.pawl.protocol.ErrorCode;
-import java.time.Duration;
-import dev.pawl.client.Cursor;
-import dev.pawl.client.ConsumerOptions;
-import java.util.ArrayList;
-import dev.pawl.client.OutputConsumer;
-import dev.pawl.client.Admin;
 import static dev.pawl.server.TenantFixture.KEY;
 import static dev.pawl.server.TenantFixture.MODULE;
 import static dev.pawl.server.TenantFixture.STREAM;
@@ -22,7 +7,22 @@ import static dev.pawl.server.TenantFixture.SUBSCRIPTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.client.Admin;
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.Cursor;
+import dev.pawl.client.OutputConsumer;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -101,7 +101,8 @@ class CheckedRemovalsTest {
     commitAll(SUBSCRIPTION);
     discardDeadLetters();
 
-    assertRefused(() -> admin.removeStream(tenant.name, "next"), "1 forwarded", "--discard-forwarded");
+    assertRefused(
+        () -> admin.removeStream(tenant.name, "next"), "1 forwarded", "--discard-forwarded");
     assertRefused(() -> admin.removeTenant(tenant.name), "1 forwarded", "--discard-unread");
 
     admin.removeStream(tenant.name, "next", /* discardsForwarded= */ true);
@@ -125,7 +126,8 @@ class CheckedRemovalsTest {
     Cursor cursor = tenant.readOutputs(SUBSCRIPTION);
     commitAll(SUBSCRIPTION);
     try (OutputConsumer consumer =
-        client.createConsumer(ConsumerOptions.of(allStreams).withSubscription("all").withStopAtEnd(true))) {
+        client.createConsumer(
+            ConsumerOptions.of(allStreams).withSubscription("all").withStopAtEnd(true))) {
       while (!consumer.isAtEnd()) {
         consumer.poll(Duration.ofSeconds(1));
       }
@@ -152,7 +154,8 @@ class CheckedRemovalsTest {
   void defaultIsReplacedByANewSubscriptionOrWithAConfirmation(boolean isConfirmed) {
     commitAll(SUBSCRIPTION);
 
-    admin.createSubscription(tenant.streamId, isConfirmed ? SUBSCRIPTION : "new", true, isConfirmed);
+    admin.createSubscription(
+        tenant.streamId, isConfirmed ? SUBSCRIPTION : "new", true, isConfirmed);
 
     assertThat(admin.listSubscriptions(tenant.streamId))
         .extracting(Subscription::name)

@@ -102,7 +102,10 @@ class CommandTargetTest {
     BiConsumer<Admin, String> deploy =
         (admin, tenant) -> admin.deployModule(tenant, STREAM, MODULE, OTHER_WASM, true);
     return List.of(
-        createScenario("remove tenant", TenantFixture::replaceTenant, (admin, tenant) -> admin.removeTenant(tenant, /* discardsUnread= */ true)),
+        createScenario(
+            "remove tenant",
+            TenantFixture::replaceTenant,
+            (admin, tenant) -> admin.removeTenant(tenant, /* discardsUnread= */ true)),
         createScenario("accept loss", TenantFixture::replaceTenant, Admin::acceptLoss),
         createScenario("resume tokens", TenantFixture::replaceTenant, Admin::resumeTokens),
         createScenario(
@@ -127,7 +130,8 @@ class CommandTargetTest {
         createScenario(
             "remove stream",
             TenantFixture::replaceStream,
-            (admin, tenant) -> admin.removeStream(tenant, STREAM, false, /* discardsUnread= */ true)),
+            (admin, tenant) ->
+                admin.removeStream(tenant, STREAM, false, /* discardsUnread= */ true)),
         createScenario("deploy to a replaced module", TenantFixture::replaceModule, deploy),
         createScenario("deploy to a removed module", TenantFixture::removeModule, deploy),
         createScenario("deploy to a removed stream", TenantFixture::removeStream, deploy),
@@ -391,7 +395,10 @@ class CommandTargetTest {
     tenant.admin.removeModule(tenant.name, "next", MODULE);
     ErrorCode code =
         runCommand(
-            client -> client.getAdmin().removeStream(tenant.name, STREAM, false, /* discardsUnread= */ true),
+            client ->
+                client
+                    .getAdmin()
+                    .removeStream(tenant.name, STREAM, false, /* discardsUnread= */ true),
             request -> {
               if (request.isChange()) {
                 tenant.sendMessage(KEY, 2);
@@ -403,7 +410,8 @@ class CommandTargetTest {
     tenant.sendMessage(KEY, 0);
     tenant.admin.deployModule(tenant.name, "idle", MODULE, OTHER_WASM, false);
     tenant.admin.removeStream(tenant.name, "idle", false, /* discardsUnread= */ true);
-    tenant.admin.removeStream(tenant.name, STREAM, /* discardsForwarded= */ true, /* discardsUnread= */ true);
+    tenant.admin.removeStream(
+        tenant.name, STREAM, /* discardsForwarded= */ true, /* discardsUnread= */ true);
     assertThat(tenant.admin.listStreams(tenant.name)).hasSize(1);
   }
 

@@ -171,7 +171,9 @@ class FormatFixtureTest {
     try (PawlClient reader =
         node.connect(Files.readString(directory.resolve(FormatFixture.TOKEN_FILE)))) {
       assertThat(reader.getAdmin().listTenants()).extracting(Tenant::name).containsExactly(TENANT);
-      assertThatThrownBy(() -> reader.getAdmin().removeStream(TENANT, STREAM, false, /* discardsUnread= */ true))
+      assertThatThrownBy(
+              () ->
+                  reader.getAdmin().removeStream(TENANT, STREAM, false, /* discardsUnread= */ true))
           .isInstanceOfSatisfying(
               PawlException.class,
               error -> assertThat(error.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED));

@@ -148,7 +148,9 @@ class TokenAccountabilityTest {
     admin.createTenant("victim");
     admin.createTenant("curious");
     try (PawlClient client = connect(admin.createToken("curious", Role.ADMIN))) {
-      assertThatThrownBy(() -> client.getAdmin().removeStream("victim", STREAM, false, /* discardsUnread= */ true));
+      assertThatThrownBy(
+          () ->
+              client.getAdmin().removeStream("victim", STREAM, false, /* discardsUnread= */ true));
       assertThatThrownBy(() -> client.getAdmin().listAuditEntries("victim"))
           .hasMessageContaining("outside the tenant");
 

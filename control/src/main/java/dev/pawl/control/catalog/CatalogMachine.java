@@ -104,8 +104,11 @@ public final class CatalogMachine implements StateMachine {
   public void collectChanges(WriteBatch batch) {
     for (Mutation mutation : unflushedByKey.values()) {
       CatalogFormat.addToBatch(mutation, batch);
-      // A removed tenant's code and configuration are erased with its keys.
-      if (mutation.isDeletion() && mutation.row() instanceof Row.BinaryRow) {
+      // A removed tenant's code, configuration and results are erased with its keys.
+      if (mutation.isDeletion()
+          && (mutation.row() instanceof Row.BinaryRow
+              || mutation.row() instanceof Row.StreamRow
+              || mutation.row() instanceof Row.TenantRow)) {
         batch.requestPurge(WriteBatch.UNKNOWN_TIME);
       }
     }

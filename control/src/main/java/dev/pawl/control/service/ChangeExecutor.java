@@ -6,6 +6,7 @@ import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.RecentChanges;
 import dev.pawl.control.catalog.Row.ChangeRow;
+import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.revisions.RevisionPropagator;
 import dev.pawl.control.rpc.Responder;
@@ -112,7 +113,13 @@ final class ChangeExecutor {
             .getCatalog()
             .getRecentChanges()
             .remember(
-                transaction, attempt.changeId(), Bytes.EMPTY, failure.asFinal(), awaitedVersion, 0);
+                transaction,
+                attempt.changeId(),
+                Bytes.EMPTY,
+                failure.asFinal(),
+                awaitedVersion,
+                0,
+                failure.code() == ErrorCode.INVALID_MODULE ? findTenantId(attempt.request()) : 0);
     writer.propose(transaction);
     answer(responder, row, null);
   }
@@ -135,6 +142,13 @@ final class ChangeExecutor {
     try {
       Record result = command.apply(transaction);
       versionedModuleId = findVersionedModuleId(attempt.request(), result);
+      if (attempt.request() instanceof CatalogRequest.RemoveTenant
+          || attempt.request() instanceof CatalogRequest.RemoveStream) {
+        writer
+            .getCatalog()
+            .getRecentChanges()
+            .eraseResults(transaction, findTenantId(attempt.request()));
+      }
       requireWithinBound(transaction);
       if (transaction.getSizeBytes() > 0) {
         new AuditCommands(transaction, clock.getEpochMillis())
@@ -167,9 +181,23 @@ final class ChangeExecutor {
                 reply.toByteArray(),
                 null,
                 awaitedVersion,
-                versionedModuleId);
+                versionedModuleId,
+                attempt.request() instanceof CatalogRequest.SetWebhook
+                    ? findTenantId(attempt.request())
+                    : 0);
     writer.propose(transaction);
     answer(attempt.responder(), row, scope);
+  }
+
+  /** Returns the id of the existing tenant that {@code request} changes, or 0. */
+  private int findTenantId(CatalogRequest<?> request) {
+    Catalog catalog = writer.getCatalog();
+    if (request instanceof CatalogRequest.TenantChange change && change.tenant() != null) {
+      TenantRow tenant = catalog.findTenant(change.tenant());
+      return tenant == null ? 0 : tenant.id();
+    }
+    StreamDefinition stream = findStream(catalog, request);
+    return stream == null ? 0 : stream.tenantId();
   }
 
   /** Returns the id of the existing module to which {@code request} adds a version, or 0. */

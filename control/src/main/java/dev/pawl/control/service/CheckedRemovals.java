@@ -1,47 +1,44 @@
 package dev.pawl.control.service;
 
-import org.jspecify.annotations.Nullable;
-import dev.pawl.protocol.PartitionRequest.Undelivered;
-import dev.pawl.control.catalog.Row.TenantRow;
-import dev.pawl.protocol.Subscription;
-import java.util.stream.Stream;
-import dev.pawl.protocol.CatalogRequest.SetWebhook;
-import dev.pawl.protocol.CatalogRequest.RemoveTenant;
-import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.CatalogRequest.CreateSubscription;
-import dev.pawl.protocol.CatalogRequest;
-import java.util.BitSet;
-import java.util.ArrayList;
-import static java.util.stream.Collectors.joining;
-import dev.pawl.protocol.PartitionRequest.PassedOutputs;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
-import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.revisions.PartitionPoller;
 import dev.pawl.control.revisions.RevisionBarrier;
 import dev.pawl.control.revisions.RevisionRounds;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.service.ChangeExecutor.Attempt;
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.SetWebhook;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.FindUndelivered;
+import dev.pawl.protocol.PartitionRequest.PassedOutputs;
+import dev.pawl.protocol.PartitionRequest.Undelivered;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.values.ClusterFeature;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the removals that must not discard data that they do not name. The catalog's leader asks
@@ -372,8 +369,8 @@ final class CheckedRemovals {
     List<String> losses = new ArrayList<>();
     if (checksUnread) {
       totals.unreadOutputs.stream()
-          .map(unread -> before.findStream(unread.streamId()))
-          .filter(stream -> stream != null && after.findStream(stream.id()) == null)
+          .flatMap(unread -> Optional.ofNullable(before.findStream(unread.streamId())).stream())
+          .filter(stream -> after.findStream(stream.id()) == null)
           .findFirst()
           .ifPresent(
               stream ->

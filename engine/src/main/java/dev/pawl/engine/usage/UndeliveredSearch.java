@@ -1,23 +1,23 @@
 package dev.pawl.engine.usage;
 
-import dev.pawl.protocol.PartitionRequest.Undelivered;
-import dev.pawl.protocol.Subscription;
-import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.engine.directory.StreamDirectory;
-import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.engine.state.memory.Resource;
-import dev.pawl.protocol.Principal;
-import dev.pawl.engine.state.PartitionState;
-import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.engine.runtime.Call;
 import dev.pawl.engine.state.OutboxQueue;
-import java.util.Map;
-import java.util.LinkedHashMap;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.memory.Resource;
+import dev.pawl.engine.state.rows.StreamState;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.FindUndelivered;
+import dev.pawl.protocol.PartitionRequest.PassedOutputs;
+import dev.pawl.protocol.PartitionRequest.Undelivered;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.node.Definitions;
 import java.util.ArrayList;
-import dev.pawl.engine.runtime.Call;
-import dev.pawl.protocol.PartitionRequest.PassedOutputs;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the outputs, dead letters and forwarded messages that a removal would discard. */
 final class UndeliveredSearch {

@@ -50,7 +50,12 @@ final class CatalogEndpoints {
             "GET", "/v1/tenants", binder.bindAdmin(CatalogEndpoints::listTenants, CATALOG_BYTES)),
         Route.of("GET", TENANT, binder.bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
         Route.of("PUT", TENANT, binder.bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
-        Route.of("DELETE", TENANT, binder.bindAdmin(CatalogEndpoints::removeTenant), "discard_unread", "change_id"),
+        Route.of(
+            "DELETE",
+            TENANT,
+            binder.bindAdmin(CatalogEndpoints::removeTenant),
+            "discard_unread",
+            "change_id"),
         Route.of(
             "POST",
             TENANT + "/accept-loss",
@@ -135,7 +140,7 @@ final class CatalogEndpoints {
             STREAM,
             binder.bindAdmin(CatalogEndpoints::removeStream),
             "discard_forwarded",
-"discard_unread",
+            "discard_unread",
             "change_id"),
         Route.of(
             "GET", STREAM + "/slices", binder.bindAdmin(CatalogEndpoints::listSlices, PAGE_BYTES)),
@@ -183,7 +188,8 @@ final class CatalogEndpoints {
   }
 
   static FullHttpResponse removeTenant(Exchange exchange, Admin admin) {
-    admin.removeTenant(exchange.getPathParameter("tenant"), exchange.getBooleanParameter("discard_unread", false));
+    admin.removeTenant(
+        exchange.getPathParameter("tenant"), exchange.getBooleanParameter("discard_unread", false));
     return Responses.createEmpty();
   }
 
@@ -258,7 +264,8 @@ final class CatalogEndpoints {
     admin.removeStream(
         exchange.getPathParameter("tenant"),
         exchange.getPathParameter("stream"),
-        exchange.getBooleanParameter("discard_forwarded", false), exchange.getBooleanParameter("discard_unread", false));
+        exchange.getBooleanParameter("discard_forwarded", false),
+        exchange.getBooleanParameter("discard_unread", false));
     return Responses.createEmpty();
   }
 

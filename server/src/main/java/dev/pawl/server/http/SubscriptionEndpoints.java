@@ -33,14 +33,14 @@ final class SubscriptionEndpoints {
                 "/v1" + SUBSCRIPTION,
                 binder.bindClient(SubscriptionEndpoints::createSubscription),
                 "replace_default",
-"discard_unread")
+                "discard_unread")
             .allowRepeat(),
         Route.of(
                 "PUT",
                 STREAM + SUBSCRIPTION,
                 binder.bindClient(SubscriptionEndpoints::createSubscription),
                 "replace_default",
-"discard_unread")
+                "discard_unread")
             .allowRepeat(),
         Route.of(
                 "PUT",
@@ -98,7 +98,8 @@ final class SubscriptionEndpoints {
     client
         .getClient()
         .getAdmin()
-        .createSubscription(findScope(exchange, client), getName(exchange), replacesDefault, discardsUnread);
+        .createSubscription(
+            findScope(exchange, client), getName(exchange), replacesDefault, discardsUnread);
     exchange.respond(Responses.createEmpty());
   }
 
@@ -111,7 +112,13 @@ final class SubscriptionEndpoints {
     Webhook webhook =
         client
             .getAdmin(exchange)
-            .setWebhook(client.findStreamId(exchange), name, url, replacesDefault, rotatesSecret, discardsUnread);
+            .setWebhook(
+                client.findStreamId(exchange),
+                name,
+                url,
+                replacesDefault,
+                rotatesSecret,
+                discardsUnread);
     exchange.respond(Responses.createJson(Rows.describeWebhook(name, webhook)));
   }
 

@@ -91,7 +91,13 @@ final class HostileTenant {
           producer.abort();
           sockets.closeAll();
           if (removesStream) {
-            client.getAdmin().removeStream(tenant, abuse.name(), /* discardsForwarded= */ true, /* discardsUnread= */ true);
+            client
+                .getAdmin()
+                .removeStream(
+                    tenant,
+                    abuse.name(),
+                    /* discardsForwarded= */ true,
+                    /* discardsUnread= */ true);
           }
         }
       } catch (PawlException e) {
