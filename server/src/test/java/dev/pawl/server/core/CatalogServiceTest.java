@@ -14,6 +14,7 @@ import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
@@ -48,8 +49,10 @@ import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.frames.Frames;
 import dev.pawl.protocol.values.ChangeId;
 import dev.pawl.protocol.values.Limits;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -121,7 +124,6 @@ class CatalogServiceTest {
   /** The last deploy would need no counts, if the one before it were not in the same round. */
   @Test
   void deployChecksTheLayoutsAfterAnEarlierDeployOfItsRound() {
-    cluster.callCatalog(createDeploy("other"));
     cluster.callCatalog(createScriptDeploy(""));
     int streamId = cluster.callCatalog(new DescribeStream("acme", "s")).id();
     int leaderId = cluster.getCatalogLeaderId();
@@ -142,18 +144,22 @@ class CatalogServiceTest {
             ownerId, Principal.OPERATOR, Frames.encodeChange(1, partition, put, putId)));
     List<DeployModule> requests =
         List.of(
-            createDeploy("other"),
+            createScriptDeploy("// The first build."),
             createScriptDeploy("export const stateVersion = 2; export function onUpgrade() {}"),
             createScriptDeploy("// The next build."));
     List<ChangeId> changeIds = requests.stream().map(_ -> cluster.beginChange()).toList();
 
-    var replies =
-        IntStream.range(0, requests.size())
-            .mapToObj(
-                index ->
-                    cluster.submitChange(
-                        leaderId, Principal.OPERATOR, requests.get(index), changeIds.get(index)))
-            .toList();
+    // A silent node keeps the first deploy's round open, while the others join the next in order.
+    cluster.cutLink(leaderId, leaderId % 3 + 1);
+    List<CompletableFuture<Deployment>> replies = new ArrayList<>();
+    for (int index = 0; index < requests.size(); index++) {
+      replies.add(
+          cluster.submitChange(
+              leaderId, Principal.OPERATOR, requests.get(index), changeIds.get(index)));
+      cluster.events.runFor(50);
+    }
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+    cluster.heal();
 
     assertThat(cluster.await(replies.get(1)).isChanged()).isTrue();
     assertThatThrownBy(() -> cluster.await(replies.get(2))).hasMessageContaining("1 with layout 1");
