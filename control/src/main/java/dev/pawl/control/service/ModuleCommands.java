@@ -35,6 +35,7 @@ import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
 import dev.pawl.protocol.values.Limits;
 import dev.pawl.sandbox.api.ExecutionLevel;
+import dev.pawl.sandbox.api.ModuleFormat;
 import dev.pawl.sandbox.api.StateVersions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -91,16 +92,19 @@ final class ModuleCommands {
           deploy.config() == null && hasModule(target)
               ? getCurrentVersion(target.tenant(), target.stream(), target.module()).configSha256()
               : CodeId.NO_CONFIG;
-      return new Inheritance(getLatestLevel(catalog), configSha256);
+      return new Inheritance(getLatestLevel(catalog, deploy.wasm()), configSha256);
     }
     ModuleDefinition.Version current =
         getCurrentVersion(target.tenant(), target.stream(), target.module());
     return new Inheritance(ExecutionLevel.values()[current.executionLevel()], current.sha256());
   }
 
-  /** Returns the highest level that every node can load. */
-  static ExecutionLevel getLatestLevel(Catalog catalog) {
-    if (catalog.isEnabled(ClusterFeature.FOURTH_SCRIPT_ENGINE)) {
+  /**
+   * Returns the highest level that every node can load. The fourth differs only for scripts, so
+   * another binary stays at the third, and repeating its deploy after an upgrade changes nothing.
+   */
+  static ExecutionLevel getLatestLevel(Catalog catalog, byte[] binary) {
+    if (catalog.isEnabled(ClusterFeature.FOURTH_SCRIPT_ENGINE) && ModuleFormat.isScript(binary)) {
       return ExecutionLevel.FOURTH_SCRIPT_ENGINE;
     }
     if (catalog.isEnabled(ClusterFeature.THIRD_SCRIPT_ENGINE)) {

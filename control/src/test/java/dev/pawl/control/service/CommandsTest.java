@@ -208,7 +208,7 @@ class CommandsTest {
 
   @Test
   void deploySelectsTheHighestLevelOfTheClusterVersion() {
-    var request = new DeployModule("acme", "s", "m", new byte[1], false);
+    var request = new DeployModule("acme", "s", "m", "export function onMessage() {}".getBytes(UTF_8), false);
     setClusterVersion(2);
     assertThat(
             new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
@@ -225,6 +225,8 @@ class CommandsTest {
     assertThat(
             new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
         .isEqualTo(ExecutionLevel.CURRENT);
+    assertThat(ModuleCommands.getLatestLevel(catalog, new byte[] {0, 'a', 's', 'm'}))
+        .isEqualTo(ExecutionLevel.THIRD_SCRIPT_ENGINE);
   }
 
   @ParameterizedTest
@@ -323,7 +325,7 @@ class CommandsTest {
     var request = new DeployModule("acme", "s", "m", script, false);
     var valid =
         new ValidModule(
-            new ModuleValidator.Source(script, ModuleCommands.getLatestLevel(catalog), new byte[0]),
+            new ModuleValidator.Source(script, ModuleCommands.getLatestLevel(catalog, script), new byte[0]),
             new VersionRules.Code("a", 1, 0, 0, false));
 
     assertThatThrownBy(
@@ -347,9 +349,9 @@ class CommandsTest {
     var valid =
         new ValidModule(
             new ModuleValidator.Source(
-                rollout.wasm(), ModuleCommands.getLatestLevel(catalog), config),
+                rollout.wasm(), ModuleCommands.getLatestLevel(catalog, rollout.wasm()), config),
             new VersionRules.Code(
-                new CodeId("size-10", ModuleCommands.getLatestLevel(catalog).ordinal(), "config"),
+                new CodeId("size-10", ModuleCommands.getLatestLevel(catalog, rollout.wasm()).ordinal(), "config"),
                 10,
                 1,
                 0,
@@ -550,7 +552,7 @@ class CommandsTest {
     var valid =
         new ValidModule(
             new ModuleValidator.Source(
-                target.wasm(), ModuleCommands.getLatestLevel(catalog), new byte[0]),
+                target.wasm(), ModuleCommands.getLatestLevel(catalog, target.wasm()), new byte[0]),
             new VersionRules.Code("size-" + sizeBytes, sizeBytes, 0, 0, false));
     return commit(transaction -> new ModuleCommands(transaction, OPERATOR).deploy(target, valid, 0))
         .module();
