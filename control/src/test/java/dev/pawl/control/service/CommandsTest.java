@@ -208,7 +208,8 @@ class CommandsTest {
 
   @Test
   void deploySelectsTheHighestLevelOfTheClusterVersion() {
-    var request = new DeployModule("acme", "s", "m", "export function onMessage() {}".getBytes(UTF_8), false);
+    var request =
+        new DeployModule("acme", "s", "m", "export function onMessage() {}".getBytes(UTF_8), false);
     setClusterVersion(2);
     assertThat(
             new ModuleCommands(new Transaction(catalog), OPERATOR).getInheritance(request).level())
@@ -325,7 +326,8 @@ class CommandsTest {
     var request = new DeployModule("acme", "s", "m", script, false);
     var valid =
         new ValidModule(
-            new ModuleValidator.Source(script, ModuleCommands.getLatestLevel(catalog, script), new byte[0]),
+            new ModuleValidator.Source(
+                script, ModuleCommands.getLatestLevel(catalog, script), new byte[0]),
             new VersionRules.Code("a", 1, 0, 0, false));
 
     assertThatThrownBy(
@@ -351,7 +353,10 @@ class CommandsTest {
             new ModuleValidator.Source(
                 rollout.wasm(), ModuleCommands.getLatestLevel(catalog, rollout.wasm()), config),
             new VersionRules.Code(
-                new CodeId("size-10", ModuleCommands.getLatestLevel(catalog, rollout.wasm()).ordinal(), "config"),
+                new CodeId(
+                    "size-10",
+                    ModuleCommands.getLatestLevel(catalog, rollout.wasm()).ordinal(),
+                    "config"),
                 10,
                 1,
                 0,

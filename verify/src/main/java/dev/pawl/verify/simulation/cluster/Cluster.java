@@ -29,12 +29,19 @@ public final class Cluster {
   private final Map<List<Integer>, List<Object>> statesByReplica = new HashMap<>();
   private final Environment environment;
   private long lastChangeNanos;
+  private final int firstVersion;
   private boolean isVersionLimited;
 
   public Cluster(Environment environment, Scenario scenario) {
     this.environment = environment;
     this.scenario = scenario;
     isVersionLimited = scenario.upgradesCluster();
+    firstVersion =
+        isVersionLimited
+            ? environment
+                .getRandom()
+                .nextInt(ClusterFeature.LAST_AUTOMATIC_VERSION, ClusterFeature.LATEST_VERSION)
+            : ClusterFeature.LATEST_VERSION;
     this.network = new Network(environment, scenario);
     this.durability = new DurabilityMonitor(environment, historyMonitor);
     this.probeTimes = new ProbeTimes(environment);
@@ -89,7 +96,7 @@ public final class Cluster {
             config.replaceAfterMillis(),
             config.leaderReturnMillis(),
             config.maxMovesPerNode(),
-            ClusterFeature.LAST_AUTOMATIC_VERSION)
+            firstVersion)
         : config;
   }
 

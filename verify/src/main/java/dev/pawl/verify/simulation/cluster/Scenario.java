@@ -22,7 +22,8 @@ import java.util.random.RandomGenerator;
  *     which is safe only if no node loses data
  * @param filtersClockJumps whether nodes ignore forward jumps, as in production. Otherwise they
  *     follow each at once, as if an operator had accepted it
- * @param upgradesCluster whether the cluster starts before blobs, and is upgraded under faults
+ * @param upgradesCluster whether the cluster starts at an earlier version, and is upgraded under
+ *     faults
  * @param faults a fault appears in proportion to its weight
  */
 public record Scenario(
