@@ -20,8 +20,12 @@ For history without such records, an overdue recorded timer shows a hold. Its de
 | The same, from the last entry on | 41 | A restart forgets the hold that it interrupts, a stream's hold did not join the partition's, and a stall's start was too early too. A partition that had no timer when its outage ended also held none, so the test now keeps one |
 | Intervals, merged by the reader | 2 | A held timer and a message in the millisecond in which the hold ends |
 
+Seeds 1 to 2,500 then had 45 failures. Merging holds that only touch caused 22, and one came from a hold that a restarted leader infers from a gap between entries, which was not recorded. Both are fixed.
+The other 22 ended once the test had no event in the millisecond in which a hold releases its timers. One failure of that kind remains with the new timing, in seed 1,015: a leader's last entry is the second of two released timers, and the copy fires its own second one a millisecond later.
+
 ## Limits
 
+- Timers fire one per millisecond after a hold, so their order against an event in those milliseconds can differ from a live run's.
 - A hold in which the stream has no callback is not recorded. That matters only if a second one overlaps it, and the recorded instance has no overdue timer.
 - A copy waits through a whole series of stalls, from which a live timer is released after 20 s of holds.
 

@@ -111,6 +111,10 @@ class TwinModulesTest {
   private void runTraffic(int stepCount) {
     for (int step = 0; step < stepCount; step++) {
       fixture.runFor(STEP_MILLIS * random.nextLong(1, 15));
+      // A hold has just ended. Which of its timers precede an event at this time is a tie.
+      while (HistoryParser.readTimeMillis(fixture.replica.log.getLast()) == fixture.epochMillis) {
+        fixture.runFor(STEP_MILLIS);
+      }
       if (random.nextInt(15) == 0) {
         causeOutage();
       } else {

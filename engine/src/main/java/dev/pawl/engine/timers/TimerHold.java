@@ -159,6 +159,10 @@ final class TimerHold {
   void addHoldTo(HoldInterval sum, long nowNanos, long epochMillis) {
     addToInterval(
         nowNanos, getGapMillis(nowNanos, epochMillis), getOutageMillis(nowNanos, epochMillis));
+    if (nowNanos < endNanos) {
+      // A hold that was inferred from a gap between entries is known only from here on.
+      interval.addHold(nowNanos, endNanos);
+    }
     sum.addIfInEffect(interval, nowNanos);
   }
 

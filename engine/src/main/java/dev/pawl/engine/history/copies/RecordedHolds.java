@@ -38,9 +38,9 @@ public final class RecordedHolds {
   private void addHold(Hold hold) {
     long startMillis = hold.startMillis();
     long endMillis = hold.endMillis();
-    for (Map.Entry<Long, Long> other = endMillisByStartMillis.floorEntry(endMillis);
-        other != null && other.getValue() >= startMillis;
-        other = endMillisByStartMillis.floorEntry(endMillis)) {
+    for (Map.Entry<Long, Long> other = endMillisByStartMillis.lowerEntry(endMillis);
+        other != null && other.getValue() > startMillis;
+        other = endMillisByStartMillis.lowerEntry(endMillis)) {
       startMillis = Math.min(startMillis, other.getKey());
       endMillis = Math.max(endMillis, other.getValue());
       endMillisByStartMillis.remove(other.getKey());
