@@ -23,3 +23,4 @@ That second broke the promise of linearizable reads ([suspects/08](bugs/suspects
 
 Reads of one name share the next lookup (`StreamLookups`), so a client has at most one in flight for it, whatever its rate. At a low rate, the CPU that the cache had saved is spent again.
 As for any lookup, a client that cannot reach the catalog's leader falls back on a node's copy and a partition, which may both lack a removal that has not succeeded yet.
+This was not measured again: an attempt on a busy machine gave no usable figures. The figures above are the best estimate of that CPU time.
