@@ -64,13 +64,7 @@ class RestoredBrokerTest extends ConnectorTestBase {
   void marksShowTheLossIfTheCheckpointsAreLostToo() throws Exception {
     Route route = createStream("stopped");
     TopicPartition partition = createPartition("stopped");
-    writeRounds(partition, "", 1, 1);
-    runSourceToEnd(partition, "--stream=" + route);
-    kafka.createSnapshot();
-    writeRounds(partition, "", 2, 2);
-    runSourceToEnd(partition, "--stream=" + route);
-    kafka.restoreSnapshot();
-    writeRounds(partition, "", 3, 4);
+    replaceSecondRound(partition, route);
 
     for (int attempt = 0; attempt < 2; attempt++) {
       checkFailure(startSource("stopped", "--stream=" + route), LOSS_MESSAGE);
@@ -84,13 +78,7 @@ class RestoredBrokerTest extends ConnectorTestBase {
   void resetToTheOffsetInTheErrorAppliesOrReportsEveryNewRecord() throws Exception {
     Route route = createStream("reset");
     TopicPartition partition = createPartition("reset");
-    writeRounds(partition, "", 1, 1);
-    runSourceToEnd(partition, "--stream=" + route);
-    kafka.createSnapshot();
-    writeRounds(partition, "", 2, 2);
-    runSourceToEnd(partition, "--stream=" + route);
-    kafka.restoreSnapshot();
-    writeRounds(partition, "", 3, 4);
+    replaceSecondRound(partition, route);
     checkFailure(startSource("reset", "--stream=" + route), "group 'reset' to " + KEY_COUNT + ",");
 
     kafka.commitOffset("reset", partition, new OffsetAndMetadata(KEY_COUNT));
@@ -195,6 +183,17 @@ class RestoredBrokerTest extends ConnectorTestBase {
               List.of(partition), new HashMap<>(), record -> offsets.add(record.offset()));
           return offsets.get(1) >= endOffset;
         });
+  }
+
+  /** Applies rounds 1 and 2. Kafka then loses round 2 and its commit, and gets rounds 3 and 4. */
+  private void replaceSecondRound(TopicPartition partition, Route route) throws Exception {
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.createSnapshot();
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, "--stream=" + route);
+    kafka.restoreSnapshot();
+    writeRounds(partition, "", 3, 4);
   }
 
   private void copyRound(TopicPartition inputs, int round) throws IOException {
