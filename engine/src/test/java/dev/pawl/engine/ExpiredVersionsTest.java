@@ -114,14 +114,14 @@ class ExpiredVersionsTest {
   }
 
   @Test
-  void replayOfAnEmptyInstanceHasEveryMessageSinceItsReset() {
+  void replayOfAnEmptyInstanceHasEveryMessageBeforeAndAfterItsReset() {
     fixture.call(new ChangeInstance(1, "m", "k", Change.RESET, null));
     module.deployBinary("log ignored", false);
     for (int sequence = 0; sequence < 5; sequence++) {
       fixture.send(1, "k", "$version");
     }
 
-    assertThat(fixture.call(new ReplayInstance(1, "m", "k")).stepCount()).isEqualTo(5);
+    assertThat(fixture.call(new ReplayInstance(1, "m", "k")).stepCount()).isEqualTo(1 + 5);
   }
 
   @Test

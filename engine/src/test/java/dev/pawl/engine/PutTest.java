@@ -44,7 +44,7 @@ class PutTest {
   }
 
   @Test
-  void startsALifetimeThatKeepsItsTimersAndFromWhichAReplayStarts() {
+  void startsALifetimeThatKeepsItsTimersAndThroughWhichAReplayContinues() {
     fixture.send(1, "k", "append damaged; timer 7 1000");
     long oldGeneration = fixture.getInstance("k").generation();
     fixture.changeCatalog(catalog -> catalog.replaceModule(1, "append U"));
@@ -58,7 +58,7 @@ class PutTest {
     Replay replay = fixture.call(new ReplayInstance(1, "m", "k"));
     assertThat(replay)
         .extracting(Replay::isMatch, Replay::isFromCreation, Replay::stepCount)
-        .containsExactly(true, true, 2L);
+        .containsExactly(true, true, 3L);
     assertThat(fixture.getError(createPut(oldGeneration, "k", "late")))
         .isEqualTo(ErrorCode.GENERATION_MISMATCH);
     assertThat(fixture.getError(createPut(oldGeneration, "new", "x")))

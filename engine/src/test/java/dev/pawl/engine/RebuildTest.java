@@ -131,7 +131,7 @@ class RebuildTest {
   }
 
   @Test
-  void replayStartsAtARebuildButTheNextRebuildDoesNot() {
+  void replayTakesTheResultOfARebuildButTheNextRebuildDoesNot() {
     deployVersion("append a");
     fixture.send(1, "k", "$version");
     deployVersion("append b");
@@ -140,7 +140,7 @@ class RebuildTest {
 
     assertThat(fixture.call(new ReplayInstance(1, "m", "k")))
         .extracting(Replay::isMatch, Replay::isFromCreation, Replay::stepCount)
-        .containsExactly(true, true, 1L);
+        .containsExactly(true, true, 2L);
     deployVersion("append c");
     assertThat(fixture.getState("k")).isEqualTo("bbc");
     assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("cc");

@@ -1,13 +1,12 @@
 package dev.pawl.engine.history;
 
-import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.FullState;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
+import dev.pawl.engine.log.HistoryEvent.Origin;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.HistoryParser;
-import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.replication.quorum.LogPosition;
 import dev.pawl.storage.GroupLog;
@@ -17,32 +16,41 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects an instance's checkpoints from the partition's retained log, newest first, back to its
- * creation, reset or put. It visits the local history on a background thread. The loop then adds
- * the entries that this replica holds without their inputs, and calls {@link #finish}.
+ * Collects a key's checkpoints, and the starts of its lifetimes, from the partition's retained log,
+ * newest first, back to its erasure or restore. It visits the local history on a background thread.
+ * The loop then adds the entries that this replica holds without their inputs, and calls {@link
+ * #finish}.
  */
 final class InstanceHistory implements GroupLog.HistoryVisitor {
-  /** The instance's part of one entry. {@code checkpoints} is empty if it lacks its inputs. */
-  private record EntryPart(
-      LogPosition position, int callbackCount, List<RecordedCallback> checkpoints) {
+  /**
+   * The key's part of one entry.
+   *
+   * @param missingCount the checkpoints that lack their inputs
+   * @param events those after the last of them
+   */
+  private record EntryPart(LogPosition position, int missingCount, List<HistoryEvent> events) {
     boolean hasInputs() {
-      return !checkpoints.isEmpty();
+      return missingCount == 0;
+    }
+
+    long getSizeBytes() {
+      return HistoryEvent.sumSizeBytes(events) + (long) HistoryEvent.OVERHEAD_BYTES * missingCount;
     }
   }
 
   private final int tenantId;
   private final HistoryParser parser;
   private final int maxBytes;
-  private final Deque<RecordedCallback> checkpoints = new ArrayDeque<>();
+  private final Deque<HistoryEvent> events = new ArrayDeque<>();
 
   /** Newest first. */
   private final Deque<EntryPart> pendingParts = new ArrayDeque<>();
 
-  private boolean isFromCreation;
-  private @Nullable Start start;
+  private boolean hasReachedFirstEvent;
   private long skippedCount;
   private long sizeBytes;
   private @Nullable String damage;
@@ -64,12 +72,12 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     if (entry.isCommand()) {
       LogPosition position = new LogPosition(entry.term(), entry.index());
       EntryPart part = parseEntry(position, entry.payload(), entry.type() == LogEntry.COMMAND);
-      if (part.callbackCount() > 0) {
+      if (part.getSizeBytes() > 0) {
         pendingParts.add(part);
-        sizeBytes += getSizeBytes(part);
+        sizeBytes += part.getSizeBytes();
       }
     }
-    return !isFromCreation && sizeBytes < maxBytes;
+    return !hasReachedFirstEvent && sizeBytes < maxBytes;
   }
 
   /** Returns the entries that must be fetched, newest first. */
@@ -83,11 +91,9 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     EntryPart reduced = pendingParts.remove();
     EntryPart whole = parseEntry(reduced.position(), payload, true);
     pendingParts.addFirst(whole);
-    sizeBytes += getSizeBytes(whole) - getSizeBytes(reduced);
-    while (sizeBytes - getSizeBytes(pendingParts.getLast()) >= maxBytes) {
-      sizeBytes -= getSizeBytes(pendingParts.removeLast());
-      isFromCreation = false;
-      start = null;
+    sizeBytes += whole.getSizeBytes() - reduced.getSizeBytes();
+    while (sizeBytes - pendingParts.getLast().getSizeBytes() >= maxBytes) {
+      sizeBytes -= pendingParts.removeLast().getSizeBytes();
     }
     collectPartsWithInputs();
     return !pendingParts.isEmpty();
@@ -97,11 +103,15 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     return sizeBytes;
   }
 
-  /** Starts the history after the newest entry that still lacks its inputs. */
+  /** Starts the history after the newest checkpoint that still lacks its inputs. */
   void finish() {
     collectPartsWithInputs();
-    isFromCreation &= pendingParts.isEmpty();
-    skippedCount = pendingParts.stream().mapToLong(EntryPart::callbackCount).sum();
+    for (EntryPart part : pendingParts) {
+      skippedCount += part.missingCount() + streamCallbacks(part.events().stream()).count();
+    }
+    if (!pendingParts.isEmpty()) {
+      pendingParts.element().events().reversed().forEach(events::addFirst);
+    }
     pendingParts.clear();
   }
 
@@ -109,21 +119,26 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   void skipExpiredVersions(IntPredicate isExpired) {
     int expiredCount = 0;
     int visitedCount = 0;
-    for (RecordedCallback checkpoint : checkpoints) {
+    for (HistoryEvent event : events) {
       visitedCount++;
-      if (isExpired.test(checkpoint.invocation().getModuleVersion())) {
+      if (event instanceof RecordedCallback callback
+          && isExpired.test(callback.invocation().getModuleVersion())) {
         expiredCount = visitedCount;
       }
     }
+    skippedCount += streamCallbacks(events.stream().limit(expiredCount)).count();
     removeOldest(expiredCount);
-    skippedCount += expiredCount;
-    isFromCreation &= expiredCount == 0;
   }
 
-  /** Starts the history after its oldest {@link FullState}, and returns that, or null. */
+  /** Returns the callbacks before the oldest start, whose earlier state no record has. */
+  List<RecordedCallback> listLeadingCallbacks() {
+    return streamCallbacks(events.stream().takeWhile(RecordedCallback.class::isInstance)).toList();
+  }
+
+  /** Starts the history after the oldest leading {@link FullState}, and returns that, or null. */
   byte @Nullable [] skipThroughFirstFullState() {
     int visitedCount = 0;
-    for (RecordedCallback checkpoint : List.copyOf(checkpoints)) {
+    for (RecordedCallback checkpoint : listLeadingCallbacks()) {
       visitedCount++;
       WireReader effects = new WireReader(checkpoint.effects());
       if (FullState.isNext(effects)) {
@@ -134,46 +149,45 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     return null;
   }
 
-  /** Keeps the newest {@code count} checkpoints, and returns whether there were as many. */
+  /** Keeps the newest {@code count} events, and returns whether there were as many. */
   boolean retainNewest(int count) {
-    removeOldest(checkpoints.size() - count);
-    return checkpoints.size() == count;
+    removeOldest(events.size() - count);
+    return events.size() == count;
   }
 
-  private void removeOldest(int count) {
+  void removeOldest(int count) {
     for (int index = 0; index < count; index++) {
-      checkpoints.removeFirst();
+      events.removeFirst();
     }
   }
 
   private void collectPartsWithInputs() {
     while (!pendingParts.isEmpty() && pendingParts.element().hasInputs()) {
-      pendingParts.remove().checkpoints().reversed().forEach(checkpoints::addFirst);
+      pendingParts.remove().events().reversed().forEach(events::addFirst);
     }
   }
 
-  private static long getSizeBytes(EntryPart part) {
-    return part.hasInputs()
-        ? HistoryEvent.sumSizeBytes(part.checkpoints())
-        : (long) HistoryEvent.OVERHEAD_BYTES * part.callbackCount();
+  private static Stream<RecordedCallback> streamCallbacks(Stream<HistoryEvent> events) {
+    return events.filter(RecordedCallback.class::isInstance).map(RecordedCallback.class::cast);
   }
 
   private EntryPart parseEntry(LogPosition position, byte[] entry, boolean hasInputs) {
-    List<RecordedCallback> found = new ArrayList<>();
+    List<HistoryEvent> found = new ArrayList<>();
     int missingCount = 0;
     for (HistoryEvent event : parser.parseEntry(position.index(), entry, hasInputs)) {
-      switch (event) {
-        case Start newStart -> {
-          isFromCreation = true;
-          start = newStart;
-          found.clear();
-          missingCount = 0;
-        }
-        case RecordedCallback callback -> found.add(callback);
-        case MissingInput _ -> missingCount++;
+      if (event instanceof MissingInput) {
+        found.clear();
+        missingCount++;
+        continue;
+      } else if (event instanceof Start start
+          && (start.origin() == Origin.ERASURE || start.origin() == Origin.RESTORE)) {
+        hasReachedFirstEvent = true;
+        found.clear();
+        missingCount = 0;
       }
+      found.add(event);
     }
-    return new EntryPart(position, found.size() + missingCount, found);
+    return new EntryPart(position, missingCount, found);
   }
 
   @Override
@@ -186,20 +200,13 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     return damage;
   }
 
-  boolean isFromCreation() {
-    return isFromCreation;
+  /** Returns the starts of the key's lifetimes, oldest first. */
+  List<Start> listStarts() {
+    return events.stream().filter(Start.class::isInstance).map(Start.class::cast).toList();
   }
 
-  /** Returns whether the history starts with a restored state, whose inputs it lacks. */
-  boolean startsAtRestore() {
-    return start != null && start.origin() == HistoryEvent.Origin.RESTORE;
-  }
-
-  /** Returns the instance at the start of a history that {@link #isFromCreation}. */
-  DetachedInstance createFirstInstance() {
-    return start == null
-        ? new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY)
-        : new DetachedInstance(start.state(), start.timers());
+  boolean hasCallback() {
+    return streamCallbacks(events.stream()).findAny().isPresent();
   }
 
   /** Returns how many retained callbacks cannot be replayed for lack of inputs or code. */
@@ -207,8 +214,8 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     return skippedCount;
   }
 
-  /** Returns the checkpoints, oldest first. */
-  Deque<RecordedCallback> getCheckpoints() {
-    return checkpoints;
+  /** Returns the starts and the callbacks, oldest first. */
+  Deque<HistoryEvent> getEvents() {
+    return events;
   }
 }

@@ -8,9 +8,11 @@ import dev.pawl.engine.execution.DetachedRunner;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.guest.ExecutionPool;
 import dev.pawl.engine.guest.RecordedRouter;
-import dev.pawl.engine.instances.InstanceRequests;
 import dev.pawl.engine.log.EffectComparison;
+import dev.pawl.engine.log.HistoryEvent.Image;
+import dev.pawl.engine.log.HistoryEvent.Origin;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
+import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
@@ -24,6 +26,7 @@ import dev.pawl.engine.state.instances.Instances;
 import dev.pawl.engine.state.memory.NodeMemory;
 import dev.pawl.engine.state.memory.PoolWaiters;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
@@ -40,10 +43,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes an instance's history again. It starts from nothing if history reaches the instance's
- * creation, and otherwise from the stored state with each retained checkpoint undone. A full state
- * cannot be undone, so the oldest one is then the start. It logs nothing, so it takes the instance
- * as it is stored, with no conversion.
+ * Executes a key's history again, through its deletions, resets, puts and rebuilds, each of which
+ * sets the state that it recorded. Callbacks that precede the oldest of those are first undone from
+ * the state that it replaced, or else from the stored state. A full state cannot be undone, so the
+ * oldest one is then the start. It logs nothing, so it takes the instance as it is stored, with no
+ * conversion.
  *
  * <p>It acquires the history's memory before it reads. Most histories are short, so it first tries
  * {@link #SHORT_HISTORY_BYTES}. It never waits for that pool while it holds some of it.
@@ -173,7 +177,6 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
     if (stored == null) {
       return Task.Progress.BLOCKED;
     }
-    InstanceRequests.requireExisting(stored, request.module(), request.key());
     attempt = new Attempt(module.getId(), stored);
     attempt.readHistory(module);
     return Task.Progress.YIELDED;
@@ -189,27 +192,31 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
     private final Deque<ReplayStep> steps = new ArrayDeque<>();
     private final EffectComparison comparison = new EffectComparison();
     private DetachedInstance instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
-    private @Nullable Iterator<RecordedCallback> toUndo;
+    private final boolean exists;
+
+    /** Newest first. It is empty while the history is unloaded. */
+    private Iterator<RecordedCallback> toUndo = Collections.emptyIterator();
+
+    private int remainingUndoCount;
 
     /** The state at which the replay starts, if the history has it. */
     private byte @Nullable [] fullState;
 
+    private @Nullable Failure failure;
     private long stepCount;
     private int replyBytes;
     private boolean doAllStepsMatch = true;
     private boolean isReading;
     private boolean isCallbackRunning;
     private boolean isFromCreation;
-    private boolean startsAtRestore;
     private long skippedCount;
-    private int undoneCount;
     private long readStartNanos;
     private long sliceNanos;
 
     /** A slice starts with its first step, so that each has at least one. */
     private long sliceEndNanos;
 
-    /** How many checkpoints were left when the history was unloaded, or null if it is loaded. */
+    /** How many events were left when the history was unloaded, or null if it is loaded. */
     private @Nullable Integer unloadedCount;
 
     Attempt(int moduleId, byte[] stored) {
@@ -217,8 +224,9 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
       history =
           new InstanceHistory(
               tenantId, request.streamId(), moduleId, request.key(), maxHistoryBytes);
-      storedState = Instances.viewState(stored, new Slice()).toByteArray();
-      storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
+      exists = Instances.exists(stored);
+      storedState = exists ? Instances.viewState(stored, new Slice()).toByteArray() : Bytes.EMPTY;
+      storedTimers = exists ? Instances.viewTimers(stored, new Slice()).toByteArray() : Bytes.EMPTY;
       log.propose();
       lastIndex = replica.getAppliedIndex();
     }
@@ -231,11 +239,11 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
     }
 
     void unloadHistory() {
-      unloadedCount = history.getCheckpoints().size();
+      unloadedCount = history.getEvents().size();
       history =
           new InstanceHistory(
               tenantId, request.streamId(), moduleId, request.key(), maxHistoryBytes);
-      toUndo = toUndo == null ? null : Collections.emptyIterator();
+      toUndo = Collections.emptyIterator();
       trimSteps(MAX_PAUSED_REPLY_BYTES);
     }
 
@@ -257,23 +265,60 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
       history.finish();
       if (unloadedCount == null) {
         history.skipExpiredVersions(module::isExpired);
-        instance = history.createFirstInstance();
-        isFromCreation = history.isFromCreation();
-        startsAtRestore = history.startsAtRestore();
         skippedCount = history.getSkippedCount();
+        selectFirstState();
       } else if (!history.retainNewest(unloadedCount)) {
         releaseMemory(); // Some of it has expired, so the replay starts again.
         return;
-      } else if (toUndo != null && stepCount == 0) {
-        toUndo = history.getCheckpoints().descendingIterator();
-        for (int index = 0; index < undoneCount; index++) {
-          toUndo.next();
-        }
       }
+      toUndo = history.listLeadingCallbacks().subList(0, remainingUndoCount).reversed().iterator();
       unloadedCount = null;
       sliceNanos = Math.max(MIN_SLICE_NANOS, SLICE_READ_FACTOR * (getNowNanos() - readStartNanos));
       setHeldBytes(STATE_BYTES + history.getSizeBytes());
       isReading = false;
+    }
+
+    /** Sets the state from which the leading callbacks are undone, or else the failure. */
+    private void selectFirstState() {
+      List<Start> starts = history.listStarts();
+      isFromCreation = !starts.isEmpty() && starts.getLast().origin() != Origin.RESTORE;
+      boolean hasRecord = history.hasCallback() || skippedCount > 0;
+      Image end =
+          starts.isEmpty() ? new Image(0, storedState, storedTimers) : starts.getFirst().replaced();
+      if (end == null) {
+        history.removeOldest(history.listLeadingCallbacks().size());
+      } else {
+        fullState = history.skipThroughFirstFullState();
+        instance = new DetachedInstance(fullState == null ? end.state() : fullState, end.timers());
+      }
+      remainingUndoCount = history.listLeadingCallbacks().size();
+      if (history.findDamage() != null && (starts.isEmpty() || (!exists && !hasRecord))) {
+        failure =
+            Failure.of(
+                ErrorCode.HISTORY_DAMAGED,
+                "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
+                    .formatted(partitionId, history.findDamage()));
+      } else if (!exists && (!hasRecord || history.getEvents().isEmpty())) {
+        failure =
+            Failure.of(
+                ErrorCode.NOT_FOUND,
+                "module %s has no instance for key %s, and %s"
+                    .formatted(
+                        request.module(),
+                        request.key(),
+                        hasRecord
+                            ? "its earlier callbacks can no longer be replayed"
+                            : "no callback of it is retained"));
+      } else if (history.getEvents().isEmpty()) {
+        failure =
+            Failure.of(
+                ErrorCode.HISTORY_EXPIRED,
+                skippedCount > 0
+                    ? "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback, or its configuration is no longer retained"
+                        .formatted(partitionId)
+                    : "nothing was replayed, because the history on the leader of partition %d has no callback of this instance whose earlier state is known; history-hours and history-mib limit it"
+                        .formatted(partitionId));
+      }
     }
 
     private void continueAfterRead(Runnable nextStep) {
@@ -294,41 +339,22 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
         return Task.Progress.YIELDED;
       }
       sliceEndNanos = Math.min(sliceEndNanos, getNowNanos() + sliceNanos);
-      if (history.findDamage() != null) {
-        throw new PawlException(
-            ErrorCode.HISTORY_DAMAGED,
-            "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
-                .formatted(partitionId, history.findDamage()));
-      }
-      if (!isFromCreation && toUndo == null) {
-        fullState = history.skipThroughFirstFullState();
-        if (history.getCheckpoints().isEmpty() && skippedCount > 0) {
-          throw new PawlException(
-              ErrorCode.HISTORY_EXPIRED,
-              "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback, or its configuration is no longer retained"
-                  .formatted(partitionId));
-        }
-        if (history.getCheckpoints().isEmpty()) {
-          throw new PawlException(
-              ErrorCode.HISTORY_EXPIRED,
-              "nothing was replayed, because the history on the leader of partition "
-                  + partitionId
-                  + " has no callback of this instance whose earlier state is known; history-hours and history-mib limit it");
-        }
-        instance = new DetachedInstance(fullState == null ? storedState : fullState, storedTimers);
-        toUndo = history.getCheckpoints().descendingIterator();
-      }
-      if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
+      if (failure != null) {
+        throw failure.toException();
+      } else if (toUndo.hasNext()) {
         RecordedCallback undone = toUndo.next();
-        undoneCount++;
+        remainingUndoCount--;
         if (!undone.isMergedWithNext()) {
           instance.undo(undone.effects(), /* keepsState= */ fullState != null);
         }
         scheduler.chargeFuel(stream.tenant(), instance.getState().length / Long.BYTES);
         return Task.Progress.YIELDED;
       }
-      RecordedCallback next = history.getCheckpoints().peek();
-      if (next != null) {
+      while (history.getEvents().peek() instanceof Start start) {
+        history.getEvents().removeFirst();
+        instance = new DetachedInstance(start.state(), start.timers());
+      }
+      if (history.getEvents().peek() instanceof RecordedCallback next) {
         return redo(stream, next);
       }
       boolean isMatch =
@@ -338,7 +364,7 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
       call.reserveReply((long) replyBytes + instance.getState().length + storedState.length);
       call.replyAfterConfirmation(
           new Replay(
-              isFromCreation && !startsAtRestore,
+              isFromCreation,
               stepCount,
               List.copyOf(steps),
               instance.getState(),
@@ -375,7 +401,10 @@ final class ReplayRun implements ReplayRequests.ReplayTask {
               .runCallback(
                   instance,
                   invocation,
-                  result -> compareStep(history.getCheckpoints().removeFirst(), result, module));
+                  result -> {
+                    history.getEvents().removeFirst();
+                    compareStep(recorded, result, module);
+                  });
       isCallbackRunning &= progress != Task.Progress.BLOCKED;
       return progress;
     }
