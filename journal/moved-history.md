@@ -26,6 +26,8 @@ A request for each tenant, which the earlier entry proposed, would read the node
 
 ## Cost and limits
 
+The first extract and the evicted first entry are [fixed since](history-ends.md).
+
 - A source reads its extracts once for each group that is copied, since they are not indexed by group. That was not timed.
 - A node with copied files writes the manifest for each segment that it deletes.
 - Each evicted chunk leaves a file of at least 4 KiB, even without parts. On real processes, 64 MiB of chunks left about 200.

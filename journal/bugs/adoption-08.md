@@ -1,0 +1,8 @@
+# adoption/08: a replay hides retained history
+
+- **Found by:** An independent, model-run test that followed the guides as a new user.
+- **How it showed:** A key whose timer had cleared its state got `NOT_FOUND`, and a rebuilt one got 0 steps. The guide then concludes that the message never applied.
+- **Cause:** A replay needed an instance, and stopped at the start of its current lifetime.
+- **Fix:** It reads on to an erasure, a restore or the end of the history, and takes the recorded state at each start. If the history begins inside an older lifetime, that is undone from the state which the next start replaced. A note in the reply was the other option, and would have left those keys undebuggable.
+- **Cost:** A replay reads the tenant's whole history in the partition, as one of an old instance always did, also for a misspelled key. `step_count` includes earlier lifetimes, so three tests that asserted the old count have the new one.
+- **Test:** `ReplayLifetimesTest`, which compares the steps with a model.
