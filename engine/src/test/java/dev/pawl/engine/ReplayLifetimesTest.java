@@ -3,12 +3,11 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
@@ -90,7 +89,8 @@ class ReplayLifetimesTest {
     switch (choice) {
       case 0 -> sendMessage("size 0", 0);
       case 1, 2 -> {
-        fixture.call(new ChangeInstance(1, "m", "k", choice == 1 ? Change.DELETE : Change.RESET, null));
+        fixture.call(
+            new ChangeInstance(1, "m", "k", choice == 1 ? Change.DELETE : Change.RESET, null));
         stateSize = 0;
       }
       case 3 -> {
