@@ -144,7 +144,7 @@ class BacktestCommandTest extends ClientCommandsTestBase {
 
     assertThat(reads)
         .allSatisfy(read -> assertThat(run(read).out()).contains("of-bob").doesNotContain("ann"));
-    run("stream", "remove", stream).assertSuccess();
+    run("stream", "remove", stream, "--discard-unread").assertSuccess();
     assertThat(reads)
         .allSatisfy(read -> assertThat(run(read).out()).contains("alert").doesNotContain("bob"));
   }

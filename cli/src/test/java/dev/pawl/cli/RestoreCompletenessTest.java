@@ -109,7 +109,7 @@ class RestoreCompletenessTest extends BackupTestBase {
   void copyOfTheClusterDoesNotClaimTheOriginalsLedger() throws IOException {
     createToken("acme", "--role=read");
     String id = backups.createBackup(access, false).id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     UnaryOperator<CatalogBackup> addMove =
         it ->
             new CatalogBackup(
@@ -150,7 +150,7 @@ class RestoreCompletenessTest extends BackupTestBase {
     run("tenant", "create", "other");
     String id = backups.createBackup(access, false).id();
     for (int count = 0; count < 2; count++) {
-      run("tenant", "remove", "other");
+      run("tenant", "remove", "other", "--discard-unread");
       backups.restoreBackup(access, id, "other");
       send("acme/gps");
     }
@@ -218,7 +218,7 @@ class RestoreCompletenessTest extends BackupTestBase {
             .createBackup(
                 mapReplies(CatalogBackup.class, RestoreCompletenessTest::dropLayouts), false)
             .id();
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
 
     run("backup", "restore", "--backup", id, "--target=" + directory.resolve("target"));
 
@@ -261,7 +261,7 @@ class RestoreCompletenessTest extends BackupTestBase {
   }
 
   private void replaceTenant(String id) {
-    run("tenant", "remove", "acme");
+    run("tenant", "remove", "acme", "--discard-unread");
     backups.restoreBackup(access, id, "acme");
   }
 
