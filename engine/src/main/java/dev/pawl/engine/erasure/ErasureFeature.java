@@ -58,7 +58,17 @@ public final class ErasureFeature implements Feature {
             () -> term.services().get(Forwarder.class).isPaused(),
             (streamId, key) -> hooks.keyErased.forEach(hook -> hook.onKeyErased(streamId, key)));
     ErasureSweeper sweeper = new ErasureSweeper(term.replica(), term.state(), term.log());
-    LostErasures lostErasures = new LostErasures(term, erasures);
+    LostErasures lostErasures =
+        new LostErasures(
+            term.partitionId(),
+            term.replica(),
+            term.state(),
+            term.log(),
+            term.readiness(),
+            term.waiting(),
+            loop.directory(),
+            loop.scheduler(),
+            erasures);
     hooks.turnStart.add(lostErasures::runStep);
     hooks.deadlines.add(lostErasures::getNextDeadlineNanos);
     hooks.turnEnd.add(sweeper::endTurn);

@@ -6,15 +6,18 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
-import dev.pawl.engine.feature.LeaderScope;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.runtime.LeaderLog;
+import dev.pawl.engine.runtime.LeaderReadiness;
+import dev.pawl.engine.runtime.WaitingWork;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.rows.StreamState;
 import dev.pawl.protocol.Ledger.ErasedKey;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.TreeMap;
@@ -32,19 +35,36 @@ final class LostErasures {
   private static final Logger LOG = LoggerFactory.getLogger(LostErasures.class);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private final LeaderScope term;
+  private final int partitionId;
+  private final Replica replica;
+  private final LeaderLog log;
+  private final LeaderReadiness readiness;
+  private final WaitingWork waiting;
   private final PartitionState state;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
   private final ErasureRequests erasures;
   private @Nullable Deque<ErasedKeySearch> searches;
 
-  LostErasures(LeaderScope term, ErasureRequests erasures) {
-    this.term = term;
+  LostErasures(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      LeaderLog log,
+      LeaderReadiness readiness,
+      WaitingWork waiting,
+      StreamDirectory directory,
+      Scheduler scheduler,
+      ErasureRequests erasures) {
+    this.partitionId = partitionId;
+    this.replica = replica;
+    this.state = state;
+    this.log = log;
+    this.readiness = readiness;
+    this.waiting = waiting;
+    this.directory = directory;
+    this.scheduler = scheduler;
     this.erasures = erasures;
-    state = term.state();
-    directory = term.loop().directory();
-    scheduler = term.loop().scheduler();
   }
 
   long getNextDeadlineNanos() {
@@ -52,7 +72,7 @@ final class LostErasures {
   }
 
   private boolean canRunStep() {
-    return term.readiness().awaitsOnlyLostErasures() && !term.replica().isHandingOver();
+    return readiness.awaitsOnlyLostErasures() && !replica.isHandingOver();
   }
 
   void runStep() {
@@ -68,8 +88,8 @@ final class LostErasures {
       }
       searches.remove();
     }
-    term.log().append(RecordType.NOTE_REPEATED_ERASURES, 0, 0, 0, state.getPosition());
-    term.waiting().wakeBlockedQueues();
+    log.append(RecordType.NOTE_REPEATED_ERASURES, 0, 0, 0, state.getPosition());
+    waiting.wakeBlockedQueues();
   }
 
   private Deque<ErasedKeySearch> createSearches() {
@@ -84,12 +104,11 @@ final class LostErasures {
               if (stream != null) {
                 LOG.warn(
                     "Partition {} repeats {} erasures of stream {}, which an accepted loss has undone",
-                    term.partitionId(),
+                    partitionId,
                     digests.size(),
                     streamId);
                 created.add(
-                    new ErasedKeySearch(
-                        term.replica(), state, term.waiting(), partitioner, stream, digests));
+                    new ErasedKeySearch(replica, state, waiting, partitioner, stream, digests));
               }
             });
     return created;
@@ -101,8 +120,7 @@ final class LostErasures {
     return stream != null
         && key.getPosition() > state.getLossNotes().getRepeatedPosition()
         && state.getLostPositions().contains(key.getPosition())
-        && partitioner.getSlices(stream).getPartition(key.digest().firstHash())
-            == term.partitionId();
+        && partitioner.getSlices(stream).getPartition(key.digest().firstHash()) == partitionId;
   }
 
   /** Returns whether the search has ended, and all of its keys are erased. */
