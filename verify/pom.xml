@@ -31,4 +31,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each class of simulations keeps one core busy for minutes. -->
+          <forkCount>0.1C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
