@@ -124,6 +124,22 @@ class FullVolumeTest {
   }
 
   @Test
+  void snapshotsGrowOneAtATimeOnALowVolume() {
+    node.getDisk().setFreeBytes(100 * MIB);
+    node.runFor(SECOND);
+    List<KeyValue> rows = List.of(new KeyValue(encodeText("new"), new byte[MIB]));
+    SnapshotStore.SnapshotSink first = node.getStore(1).beginInstall();
+    node.awaitCallback(onWritten -> first.writeChunk(rows, onWritten));
+
+    node.getStore(2).beginInstall().writeChunk(rows, () -> durableGroupIds.add(2));
+    node.runFor(SECOND);
+    assertThat(durableGroupIds).isEmpty();
+
+    node.awaitCallback(first::commit);
+    node.waitUntil(() -> durableGroupIds.contains(2));
+  }
+
+  @Test
   void abortEndsASnapshotsWaitForSpace() {
     node.getDisk().setFreeBytes(16 * MIB);
     SnapshotStore.SnapshotSink sink = node.getStore(1).beginInstall();
