@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.verify.simulation.probes.ConservationProbe;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -244,7 +245,14 @@ public final class Simulation {
       overdraftProbe = new OverdraftProbe(workload, this::waitUntil);
       overdraftProbe.start();
     }
-    startClients(workload);
+    boolean hasClusterSubscription = startClients(workload);
+    ConservationProbe conservationProbe = null;
+    // The workload's model lacks the probe's outputs, which such a subscription would read.
+    if (!scenario.hasTenantChurn() && !hasClusterSubscription) {
+      conservationProbe =
+          new ConservationProbe(workload, scenario.partitionCount(), this::waitUntil);
+      conservationProbe.start();
+    }
     Administrator administrator = new Administrator(workload);
     administrator.start();
     TenantChurn churn = new TenantChurn(workload);
@@ -269,6 +277,9 @@ public final class Simulation {
     }
     if (overdraftProbe != null) {
       overdraftProbe.finish();
+    }
+    if (conservationProbe != null) {
+      conservationProbe.finish();
     }
     checkRestores();
     demandProgress(workload, administrator);
@@ -353,7 +364,8 @@ public final class Simulation {
     return new Topology(cluster.getRoutings(), cluster.listOriginalPartitions(), streams, keys);
   }
 
-  private void startClients(Workload workload) {
+  /** Returns whether their second subscription is to all streams. */
+  private boolean startClients(Workload workload) {
     List<Integer> streamIds = workload.topology.streams().stream().map(StreamLayout::id).toList();
     // The model lacks the outputs of the restored tenant.
     boolean isClusterWide = environment.drawBoolean(0.5) && !hasRestores;
@@ -380,6 +392,7 @@ public final class Simulation {
     consumers.forEach(OutputConsumer::start);
     sources.forEach(Source::start);
     deployers.forEach(deployer -> deployer.start(workload));
+    return isClusterWide;
   }
 
   private void addConsumers(Workload workload, int streamId, String subscription) {

@@ -83,6 +83,8 @@ public enum Invariant {
    * a removal that succeeded is in force on every partition.
    */
   ANSWERS_ARE_TRUE,
+  /** A removal without a confirmation leaves each output and forwarded message read or retained. */
+  REMOVALS_CONSERVE_DATA,
   /** The audit log has one entry for each administrative change that applied, and for no other. */
   CHANGES_ARE_AUDITED,
 
