@@ -980,11 +980,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       List<Integer> unreadStreamIds,
       long forwardedCount,
       long deadLetterCount,
-      List<PassedOutputs> passedOutputs) {
-    public Undelivered(List<Integer> unreadStreamIds, long forwardedCount) {
-      this(unreadStreamIds, forwardedCount, 0, List.of());
-    }
-  }
+      List<PassedOutputs> passedOutputs) {}
 
   /** The subscriptions that have committed an output of a stream that the selected one has not. */
   record PassedOutputs(int streamId, List<Integer> subscriptionIds) {}

@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.verify.simulation.probes.ConservationProbe;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -35,6 +34,7 @@ import dev.pawl.verify.simulation.modes.PipelineRun;
 import dev.pawl.verify.simulation.modes.RestoreFault;
 import dev.pawl.verify.simulation.modes.RolloutRun;
 import dev.pawl.verify.simulation.probes.AvailabilityProbe;
+import dev.pawl.verify.simulation.probes.ConservationProbe;
 import dev.pawl.verify.simulation.probes.MergeProbe;
 import dev.pawl.verify.simulation.probes.OverdraftProbe;
 import dev.pawl.verify.simulation.probes.RefusalProbe;

@@ -1,32 +1,31 @@
 package dev.pawl.verify.simulation.probes;
 
-import dev.pawl.verify.simulation.driver.Waiter;
-import dev.pawl.protocol.Subscription;
-import dev.pawl.protocol.PartitionRequest.StreamUsage;
-import dev.pawl.protocol.Sources;
-import java.util.Set;
-import dev.pawl.protocol.Routing;
-import dev.pawl.protocol.CatalogRequest.RemoveTenant;
-import dev.pawl.protocol.CatalogRequest.RemoveStream;
-import dev.pawl.protocol.PartitionRequest.ReadOutputs;
-import dev.pawl.protocol.PartitionRequest;
-import dev.pawl.protocol.PartitionRequest.OutputPage;
-import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
-import dev.pawl.verify.simulation.cluster.Invariant;
-import java.util.HashSet;
-import dev.pawl.verify.simulation.model.GuestVersion;
-import dev.pawl.verify.simulation.model.GuestInput;
-import dev.pawl.protocol.PartitionRequest.GetUsage;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
-import dev.pawl.protocol.CatalogRequest.CreateSubscription;
-import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
+import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.GetUsage;
+import dev.pawl.protocol.PartitionRequest.OutputPage;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.Subscription;
 import dev.pawl.verify.simulation.cluster.Environment;
-import dev.pawl.verify.simulation.workload.Workload;
-import dev.pawl.verify.simulation.model.Message;
+import dev.pawl.verify.simulation.cluster.Invariant;
 import dev.pawl.verify.simulation.driver.Client;
+import dev.pawl.verify.simulation.driver.Waiter;
+import dev.pawl.verify.simulation.model.GuestInput;
+import dev.pawl.verify.simulation.model.GuestVersion;
+import dev.pawl.verify.simulation.model.Message;
+import dev.pawl.verify.simulation.workload.Workload;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Repeats one removal without a confirmation until it succeeds, while messages flow through two
@@ -178,7 +177,8 @@ public final class ConservationProbe {
     if (isRemoved) {
       return;
     }
-    Runnable scheduleNext = () -> client.scheduleWithin(MAX_READ_INTERVAL_MILLIS, this::readOutputs);
+    Runnable scheduleNext =
+        () -> client.scheduleWithin(MAX_READ_INTERVAL_MILLIS, this::readOutputs);
     client.call(
         OUTPUT_PARTITION,
         createRead(Subscription.DEFAULT_NAME),
