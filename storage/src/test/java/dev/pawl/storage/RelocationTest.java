@@ -3,6 +3,7 @@ package dev.pawl.storage;
 import static dev.pawl.storage.TestNode.describeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,24 @@ class RelocationTest {
       node.restart();
       checkEntries();
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "relocation-on-full-volume", message = "the read has ended")
+  void readOfHistoryPassesARelocationThatWaitsForSpace() {
+    createNode(1, 15_000);
+    node.appendEntries(BUSY_GROUP_ID, 1, 10, 30_000);
+    node.syncLogs();
+    long startedBytes = getMetrics().walWrittenBytes() + 130_000;
+    node.waitUntil(() -> getMetrics().walWrittenBytes() >= startedBytes);
+    node.getDisk().setFreeBytes(0);
+    node.runFor(Duration.ofSeconds(1));
+    boolean[] hasEnded = {false};
+
+    node.getLog(STALLED_GROUP_ID).readHistory(1, new HistoryCollector(1), () -> hasEnded[0] = true);
+    node.runFor(Duration.ofMinutes(1));
+
+    assertThat(hasEnded[0]).as("the read has ended").isTrue();
   }
 
   private void createNode(long seed, int payloadBytes) {

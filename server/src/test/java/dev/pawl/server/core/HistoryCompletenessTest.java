@@ -96,14 +96,19 @@ class HistoryCompletenessTest {
     }
   }
 
+  /** A low volume puts each copy off until the replica has deleted its first entries. */
   @Test
-  void disksThatAreReplacedUnderLoadKeepTheHistory() {
+  void disksThatAreReplacedUnderLoadKeepTheHistory() throws IOException {
     for (int nodeId : NODE_IDS) {
       cluster.wipe(nodeId);
+      SimulatedDisk disk = cluster.getDisk(nodeId);
+      long totalBytes = disk.createPlatform().files().getTotalBytes();
+      disk.setFreeBytes(totalBytes / 5 - 1);
       cluster.start(nodeId);
       cluster.waitUntil(status -> status.isEveryReplicaNormal());
       sendBurst();
       listRefusedTimes();
+      disk.setFull(false);
       cluster.waitUntilHealthy();
       cluster.events.runFor(30_000);
     }
