@@ -23,7 +23,8 @@ class BackupFixtureTest extends ClientCommandsTestBase {
   @CsvSource({
     "backup-format-2.zip, 2",
     "backup-release-0.2.0.zip, 2",
-    "backup-release-0.3.0.zip, 3"
+    "backup-release-0.3.0.zip, 3",
+    "backup-format-4.zip, 4"
   })
   void restoresEverythingThatWasSaved(String archive, int formatVersion) throws Exception {
     String token;
