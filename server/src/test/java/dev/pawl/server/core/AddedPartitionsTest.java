@@ -2,6 +2,7 @@ package dev.pawl.server.core;
 
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.AddPartitions;
@@ -15,6 +16,7 @@ import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,16 @@ class AddedPartitionsTest {
     IntStream.rangeClosed(1, nodeCount).forEach(cluster::kill);
     IntStream.rangeClosed(1, nodeCount).forEach(cluster::start);
     assertThat(cluster.waitUntilHealthy().getPartitionCount()).isEqualTo(20);
+  }
+
+  /** Their replicas would pin 384 MiB. */
+  @Test
+  @ExpectedFailure(value = "capacity/02", message = "Expecting code to raise a throwable")
+  void refusesMorePartitionsThanTheMemoryHolds() {
+    createCluster(1, ClusterFeature.SLICES.getVersion());
+
+    assertThatThrownBy(() -> cluster.callCatalog(new AddPartitions(4_096)))
+        .hasMessageContaining("memory");
   }
 
   @Test

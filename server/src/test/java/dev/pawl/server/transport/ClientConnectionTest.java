@@ -5,6 +5,7 @@ import static dev.pawl.server.transport.TestNode.findFreeAddress;
 import static dev.pawl.server.transport.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
@@ -28,6 +29,7 @@ import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.local.Polling;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -83,6 +85,21 @@ class ClientConnectionTest {
     assertClosed();
     assertThat(node.clientFrames).isEmpty();
     assertThat(reconnectWithEpoch(null).incarnations()).isEqualTo(node.incarnations);
+  }
+
+  /** A refused call has no position in a queue, so its retries can lose to new calls for ever. */
+  @Test
+  @ExpectedFailure(value = "suspects/14", message = "first answer")
+  void catalogCallsBeyondTheShareWaitForTheirTurn() throws Exception {
+    openSession();
+    long pingId = 10 + node.pools.catalogCalls().getCapacity();
+    for (long requestId = 10; requestId < pingId; requestId++) {
+      writeFrame(Frames.encodeCall(requestId, Routing.CATALOG_GROUP, new ListTenants()));
+    }
+
+    writeFrame(Frames.encodeCall(pingId, Frames.NO_GROUP, new Ping()));
+
+    assertThat(Frames.getRequestId(readFrame())).as("first answer").isEqualTo(pingId);
   }
 
   @Test
