@@ -4,6 +4,7 @@ import static dev.pawl.replication.EventQueue.NANOS_PER_MILLI;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,26 @@ class ApplyLagTest {
     assertThat(measureRate(10)).isGreaterThanOrEqualTo(FULL_RATE - 1);
     assertThat(getLagMillis(preferred)).isBetween(9_000L, 11_000L);
     assertThat(getLagMillis(other)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(value = "slower-follower", message = "milliseconds without an acknowledgement")
+  void failoverToTheSlowerFollowerIsShort() {
+    limitApplyRate(preferred, 10);
+    cluster.runFor(12_000);
+
+    // The faster follower still votes, but cannot lead.
+    other.getHost().setLeadershipDeclined(true);
+    cluster.runFor(500);
+    leader.kill();
+    cluster.runFor(100);
+    long startCount = checker.getAcknowledgementCount();
+
+    assertThat(
+            cluster.waitUntil(
+                "the group serves", () -> checker.getAcknowledgementCount() > startCount))
+        .as("milliseconds without an acknowledgement")
+        .isLessThan(5_000);
   }
 
   @Test

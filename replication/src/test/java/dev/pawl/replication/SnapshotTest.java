@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.replication.log.SnapshotMetadata;
 import dev.pawl.replication.quorum.LogPosition;
-import dev.pawl.replication.transport.Message;
 import dev.pawl.replication.transport.Message.SnapshotChunk;
+import dev.pawl.replication.transport.Message.SnapshotResponse;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.simulated.SimulatedDisk;
@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Flushes, trimmed logs and snapshots. */
 @Tag("slow")
@@ -38,7 +40,7 @@ class SnapshotTest {
     follower.kill();
     trimLeaderLog(cluster);
     cluster.network.hold(
-        it -> it.getMessage() instanceof Message.SnapshotResponse last && last.isFinished());
+        it -> it.getMessage() instanceof SnapshotResponse last && last.isFinished());
     follower.start();
     int initialMachineCount = follower.getCreatedMachineCount();
 
@@ -136,6 +138,36 @@ class SnapshotTest {
     cluster.healAndConverge(cluster.getNodes());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 59000, false", "false, 61000, true", "true, 4000, false", "true, 6000, true"})
+  void silentTransferIsDiscardedAfterItsTimeout(
+      boolean isVolumeFull, long silenceMillis, boolean isDiscarded) {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode follower = cluster.getNode(3);
+    follower.kill();
+    trimLeaderLog(cluster);
+    cluster.network.hold(
+        it -> it.getMessage() instanceof SnapshotChunk chunk && chunk.sequence() > 0);
+    follower.start();
+    cluster.waitUntil("the first chunk is staged", () -> cluster.network.isHeld(_ -> true));
+
+    cluster.network.hold(
+        it ->
+            it.getMessage() instanceof SnapshotChunk
+                || it.getMessage() instanceof SnapshotResponse);
+    follower.disk.setFull(isVolumeFull);
+    cluster.runFor(silenceMillis);
+    cluster.network.deliverHeld(
+        it -> it.getMessage() instanceof SnapshotChunk chunk && chunk.sequence() == 1);
+    cluster.runFor(100);
+
+    // A receiver that has discarded the transfer ends it at its next chunk.
+    assertThat(hasHeldResponse(cluster, /* isFinished= */ true)).isEqualTo(isDiscarded);
+    assertThat(hasHeldResponse(cluster, /* isFinished= */ false)).isEqualTo(!isDiscarded);
+    follower.disk.setFull(false);
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
   @Test
   void storeAheadOfTheWalIsASnapshot() {
     TestCluster cluster = TestCluster.startGroup(3, 3);
@@ -197,6 +229,13 @@ class SnapshotTest {
 
     assertThat(readStoredCut(leader, cluster).position().index()).isLessThanOrEqualTo(commitIndex);
     cluster.healAndConverge(cluster.getNodes());
+  }
+
+  private static boolean hasHeldResponse(TestCluster cluster, boolean isFinished) {
+    return cluster.network.isHeld(
+        it ->
+            it.getMessage() instanceof SnapshotResponse response
+                && response.isFinished() == isFinished);
   }
 
   private static void trimLeaderLog(TestCluster cluster) {
