@@ -21,12 +21,12 @@ For history without such records, an overdue recorded timer shows a hold. Its de
 | Intervals, merged by the reader | 2 | A held timer and a message in the millisecond in which the hold ends |
 
 Seeds 1 to 2,500 then had 45 failures. Merging holds that only touch caused 22, and one came from a hold that a restarted leader infers from a gap between entries, which was not recorded. Both are fixed.
-The other 22 ended once the test had no event in the millisecond in which a hold releases its timers. One failure of that kind remains with the new timing, in seed 1,015: a leader's last entry is the second of two released timers, and the copy fires its own second one a millisecond later.
+The other 22 ended once the test had no event in the millisecond in which a hold releases its timers. Seed 1,015 then showed a bug of the copy. A leader's last entry was the second of two released timers, so the next hold's record began there, and caught the copy's own second timer a millisecond later. A timer that was due at a recorded firing outside a hold now ignores a hold that starts with it, unless the recorded instance still has an overdue timer. All 2,500 seeds pass.
 
 ## Limits
 
 - Timers fire one per millisecond after a hold, so their order against an event in those milliseconds can differ from a live run's.
-- A hold in which the stream has no callback is not recorded. That matters only if a second one overlaps it, and the recorded instance has no overdue timer.
+- A hold in which the stream has no callback is not recorded. Unless the recorded instance has an overdue timer, the copy's [fires inside it](bugs/unrecorded-hold.md).
 - A copy waits through a whole series of stalls, from which a live timer is released after 20 s of holds.
 
 ## Cost

@@ -8,11 +8,13 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildConfig;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.values.ChangeId;
+import dev.pawl.protocol.wire.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -191,6 +193,32 @@ class RebuildDeadLettersTest {
     assertThat(getRefusal().message()).contains("cluster version 6");
     fixture.call(selectFirstDeadLetter(false));
     rebuildInstance();
+
+    assertThat(fixture.getState("k")).isEqualTo("123");
+  }
+
+  @Test
+  void removesNoDeadLetterForAClientThatCannotReportIt() {
+    trapSecondInput();
+    RebuildInstances request =
+        new RebuildInstances(
+            1,
+            "m",
+            "k",
+            /* isDryRun= */ false,
+            Bytes.EMPTY,
+            ModuleFixture.MODULE_ID,
+            RebuildConfig.UNSPECIFIED,
+            sinceMillis,
+            /* isHistoryCheck= */ false,
+            /* reportsDeadLetters= */ false);
+
+    assertThat(module.readResults(request).getFirst())
+        .isInstanceOfSatisfying(
+            NotRebuilt.class, it -> assertThat(it.failure().message()).contains("release 0.4.0"));
+    assertThat(fixture.getState("k")).isEqualTo("13");
+    fixture.call(selectFirstDeadLetter(false));
+    module.readResults(request);
 
     assertThat(fixture.getState("k")).isEqualTo("123");
   }

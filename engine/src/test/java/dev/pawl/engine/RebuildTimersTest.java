@@ -6,7 +6,9 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.HoldTimers;
 import dev.pawl.protocol.NodeRequest.RefusalScope;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.OutputDifference;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,23 @@ class RebuildTimersTest {
 
     assertThat(module.backtestScript("timer 100 2000", sinceMillis)).hasSize(1);
     assertThat(rebuildWith("timer 100 2000")).isEqualTo("abTc");
+  }
+
+  @Test
+  @ExpectedFailure(value = "unrecorded-hold", message = "the time of the firing")
+  void firesNoTimerInAHoldWithoutACallback() {
+    deployVersion("log no-timers");
+    fixture.runFor(2_000);
+    fixture.send(1, "k", "append a; $version");
+    fixture.pauseMillis(8_000);
+    long outageEndMillis = fixture.epochMillis;
+    fixture.runFor(15_000);
+    fixture.send(1, "k", "append b");
+
+    OutputDifference firing =
+        (OutputDifference) module.backtestScript("timer 100 2000", sinceMillis).getFirst();
+
+    assertThat(firing.timeMillis()).as("the time of the firing").isGreaterThan(outageEndMillis);
   }
 
   @Test

@@ -76,6 +76,16 @@ class SuspensionTest {
   }
 
   @Test
+  void replayedCallbackThatStartsAgainKeepsItsRoutes() {
+    fixture.changeCatalog(catalog -> catalog.resetModule(FakeCatalog.NEXT_STREAM_ID));
+    fixture.send(1, "k", "append a; send next r log received" + BURN);
+    assertThat(fixture.getState("k")).isEqualTo("a");
+    submitLongMessages(4);
+
+    assertThat(fixture.call(new PartitionRequest.ReplayInstance(1, "m", "k")).isMatch()).isTrue();
+  }
+
+  @Test
   void mediumCallbackWaitsForOneLongCallbackAndNotForAll() {
     submitLongMessages(20).forEach(fixture::await);
     fixture.send(1, "k", "append a; burn 200000");

@@ -10,6 +10,7 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -97,6 +98,19 @@ class TimerResubmissionTest {
     assertThat(fixture.listDeadLetters())
         .map(letter -> resubmitDeadLetter(letter) == null)
         .containsExactly(false, true);
+  }
+
+  @Test
+  @ExpectedFailure(value = "expired-supersession", message = "the refusal")
+  void refusesATimerThatWasSetAgainBeforeTheHistoryStarts() {
+    trapTimers(List.of("k"));
+    changeInstance("timer 100 10");
+    fixture.send(1, "other", "append a");
+    fixture.replica.historyStartIndex = fixture.replica.log.size();
+
+    assertThat(resubmitDeadLetter(fixture.listDeadLetters().getFirst()))
+        .as("the refusal")
+        .isNotNull();
   }
 
   @Test

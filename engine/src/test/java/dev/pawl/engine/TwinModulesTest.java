@@ -46,8 +46,9 @@ class TwinModulesTest {
   private final ModuleFixture twin = new ModuleFixture(fixture, 101, "twin");
   private SplittableRandom random;
 
+  /** In seed 1,015, a hold starts with the last firing of the timers that another has released. */
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, 120);
+    return LongStream.concat(LongStream.rangeClosed(1, 120), LongStream.of(1_015));
   }
 
   private String drawTimer(int id) {

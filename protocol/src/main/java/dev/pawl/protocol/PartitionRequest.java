@@ -371,6 +371,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param sinceMillis the time from whose state the rebuild starts, or 0 for the last creation,
    *     reset or put. With a time, a null {@code key} stands for those that have had a callback
    *     since.
+   * @param reportsDeadLetters whether the client reads {@link Rebuilt#removedDeadLetterCount}. One
+   *     of release 0.3.0 does not, so it gets a refusal for an instance that would lose any.
    */
   @Operation(roles = ADMIN, effect = IDEMPOTENT)
   record RebuildInstances(
@@ -382,7 +384,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       int moduleId,
       RebuildConfig config,
       long sinceMillis,
-      boolean isHistoryCheck)
+      boolean isHistoryCheck,
+      boolean reportsDeadLetters)
       implements PartitionRequest<RebuildPage> {
     public RebuildInstances(
         int streamId,
@@ -404,7 +407,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
         int moduleId,
         RebuildConfig config,
         long sinceMillis) {
-      this(streamId, module, key, isDryRun, pageToken, moduleId, config, sinceMillis, false);
+      this(streamId, module, key, isDryRun, pageToken, moduleId, config, sinceMillis, false, true);
     }
 
     public RebuildInstances(int streamId, String module, @Nullable String key, boolean isDryRun) {
@@ -421,7 +424,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
           moduleId,
           newConfig,
           sinceMillis,
-          isHistoryCheck);
+          isHistoryCheck,
+          reportsDeadLetters);
     }
 
     public RebuildInstances withSinceMillis(long newSinceMillis) {
@@ -434,7 +438,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
           moduleId,
           config,
           newSinceMillis,
-          isHistoryCheck);
+          isHistoryCheck,
+          reportsDeadLetters);
     }
 
     public RebuildInstances withPageToken(byte[] newPageToken) {
@@ -447,7 +452,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
           moduleId,
           config,
           sinceMillis,
-          isHistoryCheck);
+          isHistoryCheck,
+          reportsDeadLetters);
     }
 
     /**
@@ -456,7 +462,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
      */
     public RebuildInstances createHistoryCheck() {
       return new RebuildInstances(
-          streamId, module, null, true, Bytes.EMPTY, moduleId, config, sinceMillis, true);
+          streamId, module, null, true, Bytes.EMPTY, moduleId, config, sinceMillis, true, true);
     }
   }
 

@@ -53,6 +53,7 @@ public record DetachedRunner(
           },
           () -> {
             invocation.rewindSeeds();
+            invocation.getRouter().rewindRoutes();
             isRewound.set(true);
           });
     }

@@ -7,8 +7,7 @@ import dev.pawl.engine.log.Router;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.sandbox.api.Trap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Answers a replayed callback's {@code send} calls as they were answered in its checkpoint. */
@@ -16,7 +15,8 @@ public final class RecordedRouter implements Router {
   /** For a callback that trapped, whose routes were discarded, or that has diverged. */
   private static final Route UNRECORDED = new Route(0, 0, 0);
 
-  private final Deque<Route> routes = new ArrayDeque<>();
+  private final List<Route> routes = new ArrayList<>();
+  private int routeIndex;
   private String trapReason = "";
   private boolean hasLogLines;
 
@@ -46,7 +46,12 @@ public final class RecordedRouter implements Router {
   @Override
   public Route resolveRoute(String streamName, Slice key) {
     repeatTrap(streamName);
-    return routes.isEmpty() ? UNRECORDED : routes.remove();
+    return routeIndex < routes.size() ? routes.get(routeIndex++) : UNRECORDED;
+  }
+
+  @Override
+  public void rewindRoutes() {
+    routeIndex = 0;
   }
 
   /** Throws the trap with which a send to {@code streamName} was refused, if one was. */

@@ -227,13 +227,21 @@ final class Rebuild {
                   "an earlier leader may have rebuilt the instance, but now " + failure.message())
               : failure);
     }
+    long[] resolvedTrapHashes = copy.getResolvedTraps().listHashes();
+    List<Retained> deadLetters = batch.takeDeadLetters(copy);
+    if (!deadLetters.isEmpty() && !request.reportsDeadLetters()) {
+      return new NotRebuilt(
+          copy.getKey(),
+          Failure.of(
+              ErrorCode.INVALID_ARGUMENT,
+              "the rebuild would apply and remove %d dead letters of the instance, which needs a client of release 0.4.0; upgrade it, or resubmit them first"
+                  .formatted(deadLetters.size())));
+    }
     Slice key = copy.encodeKey();
     Instance before =
         Instances.exists(instance)
             ? instanceRequests.describe(key, instance)
             : new Instance(copy.getKey(), 0, 0, Bytes.EMPTY, List.of(), Etag.ABSENT);
-    long[] resolvedTrapHashes = copy.getResolvedTraps().listHashes();
-    List<Retained> deadLetters = batch.takeDeadLetters(copy);
     if (request.isDryRun()) {
       // With this etag, the result can be imported in place of the state that it was compared with.
       return copy.describeResult(before, before.generation(), before.etag(), deadLetters.size());

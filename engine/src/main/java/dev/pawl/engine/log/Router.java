@@ -7,6 +7,9 @@ public interface Router {
   /** Returns the route to a key of a stream of the callback's tenant, or throws a {@link Trap}. */
   Route resolveRoute(String streamName, Slice key);
 
+  /** Makes a callback that starts again get the same routes. */
+  default void rewindRoutes() {}
+
   /** Returns the callback's tenant, or 0 if it does not run for a stream's message or timer. */
   default int getTenantId() {
     return 0;

@@ -121,12 +121,30 @@ public final class Listings {
       // A time that one partition's history does not reach must change no other partition.
       rebuildInstances(request.createHistoryCheck(), result -> {});
     }
-    forEachPage(
-        request.streamId(),
-        request::withPageToken,
-        page -> requireSupport(request, page).nextPageToken(),
-        request.isDryRun() ? null : "the rebuild stopped, and may have replaced some instances",
-        page -> page.results().forEach(action));
+    LongAdder removedCount = new LongAdder();
+    Consumer<RebuildResult> countRemovals =
+        result -> removedCount.add(result instanceof Rebuilt it ? it.removedDeadLetterCount() : 0);
+    try {
+      forEachPage(
+          request.streamId(),
+          request::withPageToken,
+          page -> requireSupport(request, page).nextPageToken(),
+          request.isDryRun()
+              ? null
+              : "the rebuild stopped, and may have replaced some instances and applied their dead letters",
+          page -> page.results().forEach(countRemovals.andThen(action)));
+    } catch (PawlException e) {
+      if (request.isDryRun() || removedCount.sum() == 0) {
+        throw e;
+      }
+      PawlException counted =
+          new PawlException(
+              e.getCode(),
+              "%s; it applied and removed at least %d dead letters, with no output"
+                  .formatted(e.getMessage(), removedCount.sum()));
+      counted.initCause(e.getCause());
+      throw counted;
+    }
   }
 
   /** A partition's first page has no effect, so a node that ignores a field rebuilds nothing. */

@@ -10,6 +10,7 @@ import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.wire.Bytes;
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.sandbox.api.Callback;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ public final class RecordedTimers {
   /** A callback of a timer that only the copy has. */
   public record Firing(int timerId, long timeMillis) {}
 
+  private static final int RELEASED_TIMER_BYTES = 32;
+
   private final RecordedHolds holds;
 
   /** Those of the recorded instance. */
@@ -39,6 +42,9 @@ public final class RecordedTimers {
 
   /** The copy's next timer, if that is unrecorded, and the time from which it is due. */
   private @Nullable Timer dueTimer;
+
+  /** The copy's timers that were due at the last event, if that was a firing outside a hold. */
+  private final List<Timer> releasedTimers = new ArrayList<>(0);
 
   private long dueMillis;
   private long lastCallbackMillis;
@@ -102,6 +108,7 @@ public final class RecordedTimers {
   /** Like {@link #onFiring}. Returns false past {@link #MAX_UNRECORDED_FIRING_COUNT}. */
   public boolean tryAddFiring(Firing firing) {
     onFiring(firing.timeMillis());
+    releasedTimers.remove(dueTimer);
     return ++unrecordedFiringCount <= MAX_UNRECORDED_FIRING_COUNT;
   }
 
@@ -112,6 +119,28 @@ public final class RecordedTimers {
    */
   public @Nullable Firing findFiring(
       DetachedInstance copy, long horizonMillis, @Nullable RecordedCallback next) {
+    Firing firing = findUnrecordedFiring(copy, horizonMillis, next);
+    if (firing == null && next != null) {
+      updateReleasedTimers(copy, next.invocation());
+    }
+    return firing;
+  }
+
+  /** A hold is recorded from its leader's last entry on, which may be this very firing. */
+  private void updateReleasedTimers(DetachedInstance copy, Invocation next) {
+    releasedTimers.clear();
+    long timeMillis = next.getTimeMillis();
+    if (isFiring(next)
+        && !Arrays.equals(timers, copy.getEncodedTimers())
+        && holds.getReleaseMillis(timeMillis) == timeMillis) {
+      copy.getTimers().stream()
+          .filter(timer -> timer.deadlineMillis() <= timeMillis)
+          .forEach(releasedTimers::add);
+    }
+  }
+
+  private @Nullable Firing findUnrecordedFiring(
+      DetachedInstance copy, long horizonMillis, @Nullable RecordedCallback next) {
     Timer first = findUnrecordedFirstTimer(copy);
     if (first != null && !first.equals(dueTimer)) {
       // A timer fires no earlier than in the millisecond after the callback that set it.
@@ -121,7 +150,9 @@ public final class RecordedTimers {
     if (first == null) {
       return null;
     }
-    long firingMillis = holds.getReleaseMillis(Math.max(dueMillis, minFiringMillis));
+    long earliestMillis = Math.max(dueMillis, minFiringMillis);
+    long firingMillis =
+        releasedTimers.contains(first) ? earliestMillis : holds.getReleaseMillis(earliestMillis);
     // A held timer goes before a message that arrives just as the hold ends.
     long lastMillis =
         holds.endsAt(horizonMillis, first.deadlineMillis()) ? horizonMillis : horizonMillis - 1;
@@ -154,6 +185,6 @@ public final class RecordedTimers {
   }
 
   public int getSizeBytes() {
-    return timers.length;
+    return timers.length + RELEASED_TIMER_BYTES * releasedTimers.size();
   }
 }
