@@ -22,5 +22,5 @@ That second broke the promise of linearizable reads ([suspects/08](bugs/suspects
 | **Read the last id during the lookup, and keep the result only if they agree** | Chosen. One round trip, and no age |
 
 Reads of one name share the next lookup (`StreamLookups`), so a client has at most one in flight for it, whatever its rate. At a low rate, the CPU that the cache had saved is spent again.
-As for any lookup, a client that cannot reach the catalog's leader falls back on a node's copy and a partition, which may both lack a removal that has not succeeded yet.
+As for any lookup, a client that cannot reach the catalog's leader falls back on a node's copy and a partition, which may both lack a removal that has not succeeded yet ([unfinished-removal](bugs/unfinished-removal.md)).
 This was not measured again: an attempt on a busy machine gave no usable figures. The figures above are the best estimate of that CPU time.

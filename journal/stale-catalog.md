@@ -15,7 +15,7 @@ The rule now is that a copy answers alone only what no later version can contrad
 | A majority of any one partition | Two nodes that are cut off together can be one. `add-partitions` then reports an unknown outcome, and streams still go to the new partitions. `StaleCatalogTest` has that case |
 | **The leader or, while none is heard, a majority of every partition** (`VersionPoll`) | Chosen. Most such callers need every partition anyway |
 
-The poll misses added partitions only if no earlier partition has a majority that knows of them, which means that the catalog's majority is cut off from all of those, and `add-partitions` has reported an unknown outcome.
+The poll misses added partitions only if no earlier partition has a majority that knows of them, which means that the catalog's majority is cut off from all of those, and `add-partitions` has reported an unknown outcome ([stale-partition-count](bugs/stale-partition-count.md)).
 
 It costs one round trip to the catalog's leader for each operation on all streams, which concurrent callers share. While both the catalog and a partition lack a majority, a reader of all streams cannot start without a cursor.
 

@@ -277,10 +277,17 @@ public final class OutputConsumer implements AutoCloseable {
     }
   }
 
-  /** Returns whether all have ended. */
-  private boolean awaitFirstReads() {
+  private void awaitFirstReads() {
+    awaitFirstReads(Duration.ofNanos(startDeadlineNanos - System.nanoTime()));
+  }
+
+  /**
+   * Waits for every partition's first answer, so that the first {@link #poll} does not return the
+   * fastest ones' outputs alone. Returns whether all have answered within {@code timeout}.
+   */
+  public boolean awaitFirstReads(Duration timeout) {
     try {
-      return unfinishedFirstReads.await(startDeadlineNanos - System.nanoTime(), NANOSECONDS);
+      return unfinishedFirstReads.await(timeout.toNanos(), NANOSECONDS);
     } catch (InterruptedException e) {
       throw Threads.handleInterrupt();
     }

@@ -12,6 +12,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.connectors.webhook.TestReceiver;
+import dev.pawl.protocol.routing.StreamRouting;
 import dev.pawl.protocol.values.Webhook;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
@@ -21,12 +22,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WebhookConnectorTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int KEY_COUNT = 20;
+  private static final int PARTITION_COUNT = 4;
 
   private static LocalCluster cluster;
   private static PawlClient client;
@@ -49,6 +55,8 @@ class WebhookConnectorTest {
   private final WebhookFixture fixture = new WebhookFixture();
   private final Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
   private final AtomicInteger flakyRequestCount = new AtomicInteger();
+  private final AtomicInteger activeCount = new AtomicInteger();
+  private final AtomicInteger maxActiveCount = new AtomicInteger();
   private final Semaphore gate = new Semaphore(0);
   private TestReceiver receiver;
   private ChildJvm connector;
@@ -57,7 +65,7 @@ class WebhookConnectorTest {
   static void startCluster() throws IOException {
     cluster =
         LocalCluster.startTemporary(
-            LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(4));
+            LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(PARTITION_COUNT));
     client = PawlClient.connect(cluster.getClientOptions().withTimeout(TIMEOUT));
   }
 
@@ -177,6 +185,34 @@ class WebhookConnectorTest {
     assertThat(fixture.countOutputs()).isEqualTo(3 * (KEY_COUNT - 1) + 1);
   }
 
+  @Test
+  void slowWebhookServesEveryPartitionAtOnce() throws Exception {
+    connector.close();
+    int streamId = createStream("overlapping");
+    StreamRouting routing = client.getStreamRouting(streamId);
+    Map<Integer, String> keysByPartition = new HashMap<>();
+    for (int index = 0; keysByPartition.size() < PARTITION_COUNT; index++) {
+      keysByPartition.put(routing.getPartition("key-" + index), "key-" + index);
+    }
+    // One partition's outputs fill a batch.
+    sendRounds(streamId, 130, keysByPartition.values());
+
+    startConnector();
+
+    waitUntil("each partition has a request", () -> maxActiveCount.get() == PARTITION_COUNT);
+    waitForOutputs(130 * PARTITION_COUNT);
+  }
+
+  /** Answers later than the connector may hold a page, until all partitions' requests overlap. */
+  private int answerAfterOverlap() throws InterruptedException {
+    if (maxActiveCount.accumulateAndGet(activeCount.incrementAndGet(), Math::max)
+        < PARTITION_COUNT) {
+      Thread.sleep(Duration.ofMillis(2_100));
+    }
+    activeCount.decrementAndGet();
+    return 204;
+  }
+
   /** Answers for key-0 once the gate is open, and later than the connector may hold a page. */
   private int answerSlowly(TestReceiver.Request request) throws InterruptedException {
     if (request.json().get("key").asText().equals("key-0")) {
@@ -196,6 +232,7 @@ class WebhookConnectorTest {
           case "/flaky" -> flakyRequestCount.incrementAndGet() % 4 == 0 ? 503 : 204;
           case "/selective" -> request.json().get("key").asText().equals("key-0") ? 400 : 204;
           case "/slow" -> answerSlowly(request);
+          case "/overlapping" -> answerAfterOverlap();
           case "/gated" -> gate.tryAcquire() ? 204 : 429;
           default -> 204;
         };
@@ -222,11 +259,18 @@ class WebhookConnectorTest {
   }
 
   private static void sendRounds(int streamId, int roundCount) {
+    sendRounds(
+        streamId,
+        roundCount,
+        IntStream.range(0, KEY_COUNT).mapToObj(index -> "key-" + index).toList());
+  }
+
+  private static void sendRounds(int streamId, int roundCount, Collection<String> keys) {
     try (Producer producer = client.createProducer()) {
       EphemeralSource source = producer.createSource(streamId);
       List<CompletableFuture<SendResult>> sends = new ArrayList<>();
-      for (int index = 0; index < roundCount * KEY_COUNT; index++) {
-        sends.add(source.send("key-" + index % KEY_COUNT, new byte[0]));
+      for (int round = 0; round < roundCount; round++) {
+        keys.forEach(key -> sends.add(source.send(key, new byte[0])));
       }
       sends.forEach(CompletableFuture::join);
     }

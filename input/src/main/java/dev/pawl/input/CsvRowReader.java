@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.pawl.protocol.PawlException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,16 +46,16 @@ public final class CsvRowReader implements RowReader {
     records = new CsvRecords(input, delimiter, options, false);
     if (header != null) {
       CsvRecord record = requireNonNull(records.readRecord());
-      CsvRecord widestTitle = null;
+      List<CsvRecord> titles = new ArrayList<>();
       for (; record.getStartingLineNumber() < header.lineNumber(); titleCount++) {
         lastTitle = record;
-        if (widestTitle == null || countValues(record) > countValues(widestTitle)) {
-          widestTitle = record;
+        if (options.headerLine() == null) {
+          titles.add(record);
         }
         record = requireNonNull(records.readRecord());
       }
-      if (widestTitle != null && options.headerLine() == null) {
-        requireNoRow(widestTitle, record);
+      for (CsvRecord title : titles) {
+        requireNoRow(title, record);
       }
       readHeader(record);
     }
@@ -62,10 +63,14 @@ public final class CsvRowReader implements RowReader {
 
   /** Sorting a file moves its header below some rows, which must not pass as titles. */
   private void requireNoRow(CsvRecord title, CsvRecord header) {
-    if (countValues(title) >= Math.max(2, countValues(header))) {
+    long minValueCount =
+        title.getFieldCount() == header.getFieldCount()
+            ? countValues(header) / 2 + 1
+            : countValues(header);
+    if (countValues(title) >= Math.max(2, minValueCount)) {
       builder.startRow(title.getStartingLineNumber());
       throw builder.createError(
-          "this line is above the header, but has a value for each column; move the header to the"
+          "this line is above the header, but has the form of a row; move the header to the"
               + " top, or pass --header-line %d to omit the lines above it"
                   .formatted(header.getStartingLineNumber()));
     }

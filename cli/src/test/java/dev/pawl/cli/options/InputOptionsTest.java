@@ -174,6 +174,16 @@ class InputOptionsTest {
   }
 
   @Test
+  void refusesARowWithAnEmptyValueAboveTheHeader() throws IOException {
+    String sorted = "bus-1,40,\nid,speed,note\nvan-1,41,late\n";
+    String titled = "Exported:,today,,\nid,speed,fuel,note\nvan-1,41,9,late\n";
+
+    assertThatThrownBy(() -> readAll(sorted, "--key-field", "id"))
+        .hasMessageContainingAll("line 1", "--header-line 2");
+    assertThat(readAll(titled, "--key-field", "id")).hasSize(1);
+  }
+
+  @Test
   void refusesACompleteRowAboveTheHeaderUnlessItsLineIsGiven() throws IOException {
     String sorted = "Export\nbus-1,40\nid,speed\nvan-1,41\n";
 

@@ -1,6 +1,7 @@
 package dev.pawl.connectors.webhook;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
 import dev.pawl.client.ConsumerOptions;
@@ -15,6 +16,9 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.node.Pool;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
@@ -38,16 +42,22 @@ import org.slf4j.LoggerFactory;
 final class SubscriptionDelivery {
   /** What all subscriptions share. Tenants divide {@code pages} and {@code requests}. */
   record Resources(
-      PawlClient client, OutputWatcher watcher, WebhookSender sender, Pool pages, Pool requests) {}
+      PawlClient client,
+      OutputWatcher watcher,
+      OutputVerifier verifier,
+      WebhookSender sender,
+      Pool pages,
+      Pool requests) {}
 
   static final int MAX_CONCURRENT_KEYS = 16;
+  static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
 
   /** The cursor advances after this many outputs. */
   private static final int BATCH_SIZE = 128;
 
   private static final long BUFFER_BYTES = 1 << 20;
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
+  private static final Duration FIRST_READS_TIMEOUT = Duration.ofMillis(300);
   private static final Duration REQUEST_SLOT_TIMEOUT = Duration.ofMinutes(1);
 
   /** A request that fails is repeated within this time, before the subscription backs off. */
@@ -129,8 +139,10 @@ final class SubscriptionDelivery {
 
   private void deliverUntilStopped() {
     try {
+      boolean isBehind = false;
       while (!isStopped) {
-        Exception failure = deliverWithOneConsumer();
+        Exception failure = deliverWithOneConsumer(isBehind);
+        isBehind = failure == null;
         if (failure != null && !isStopped) {
           backOff(failure);
         }
@@ -140,16 +152,25 @@ final class SubscriptionDelivery {
     }
   }
 
-  /** Returns the failure, or null if the consumer's outputs have been held for too long. */
-  private @Nullable Exception deliverWithOneConsumer() {
+  /**
+   * Returns the failure, or null if the consumer's outputs have been held for too long.
+   *
+   * @param isBehind whether that ended the last consumer. This one may then deliver only the start
+   *     of its first poll, which must not depend on which partitions answer first
+   */
+  private @Nullable Exception deliverWithOneConsumer(boolean isBehind) {
     ConsumerOptions options =
         ConsumerOptions.of(target.streamId())
             .withSubscription(target.subscription().name())
             .withBudget(new TenantBudget(resources.pages(), target.tenantId()))
             .withWatcher(resources.watcher());
     try (OutputConsumer consumer = resources.client().createConsumer(options)) {
+      if (isBehind) {
+        consumer.awaitFirstReads(FIRST_READS_TIMEOUT);
+      }
       while (true) {
-        List<Output> outputs = consumer.poll(COMMIT_INTERVAL);
+        List<Output> polled = consumer.poll(COMMIT_INTERVAL);
+        List<Output> outputs = isBehind ? interleavePartitions(polled) : polled;
         firstRead.complete(new Done());
         polledAtNanos = System.nanoTime();
         for (int start = 0; start < outputs.size(); start += BATCH_SIZE) {
@@ -165,6 +186,22 @@ final class SubscriptionDelivery {
       firstRead.complete(new Done());
       return e;
     }
+  }
+
+  /** Takes one output from each partition in turn, and the partitions in a random order. */
+  private static List<Output> interleavePartitions(List<Output> outputs) {
+    List<Queue<Output>> partitions =
+        new ArrayList<>(
+            outputs.stream()
+                .collect(groupingBy(Output::partition, toCollection(ArrayDeque::new)))
+                .values());
+    Collections.shuffle(partitions, ThreadLocalRandom.current());
+    List<Output> result = new ArrayList<>(outputs.size());
+    while (!partitions.isEmpty()) {
+      partitions.forEach(partition -> result.add(partition.remove()));
+      partitions.removeIf(Queue::isEmpty);
+    }
+    return result;
   }
 
   private boolean hasHoldExpired() {
@@ -232,10 +269,9 @@ final class SubscriptionDelivery {
   private void deliverKey(List<Output> outputs) {
     try {
       for (Output output : outputs) {
-        if (batchFailure != null || hasHoldExpired()) {
+        if (batchFailure != null || hasHoldExpired() || !postWithQuickRetries(output)) {
           return;
         }
-        postWithQuickRetries(output);
         progress.addAccepted(output);
         if (backoffMillis > 0) {
           backoffMillis = 0;
@@ -247,7 +283,8 @@ final class SubscriptionDelivery {
     }
   }
 
-  private void postWithQuickRetries(Output output) throws IOException, InterruptedException {
+  /** Returns false if the hold has expired, and the output may have been erased meanwhile. */
+  private boolean postWithQuickRetries(Output output) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + QUICK_RETRY_PERIOD.toNanos();
     for (Duration delay = FIRST_QUICK_RETRY_DELAY; ; delay = delay.multipliedBy(3)) {
       if (isStopped) {
@@ -255,8 +292,12 @@ final class SubscriptionDelivery {
       }
       resources.requests().acquire(target.tenantId(), 1, REQUEST_SLOT_TIMEOUT);
       try {
+        // Giving the connection up would starve a subscription that always waits this long.
+        if (hasHoldExpired() && !resources.verifier().isRetained(target.streamId(), output)) {
+          return false;
+        }
         resources.sender().postOutput(target.webhook(), output);
-        return;
+        return true;
       } catch (IOException e) {
         if (backoffMillis > 0 || System.nanoTime() + delay.toNanos() - deadlineNanos > 0) {
           throw new IOException("output " + output.getId() + ": " + e.getMessage(), e);

@@ -38,6 +38,7 @@ public final class WebhookConnector {
         new SubscriptionDelivery.Resources(
             client,
             client.createWatcher(),
+            new OutputVerifier(client),
             sender,
             new Pool("webhook_page_bytes", Runtime.getRuntime().maxMemory() / PAGE_SHARE_OF_HEAP),
             new Pool("webhook_requests", WebhookSender.MAX_CONNECTIONS));

@@ -8,19 +8,24 @@ import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AddPartitions;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DiscardRestore;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.FindStreamById;
 import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -92,6 +97,56 @@ class StaleCatalogTest {
     cluster.kill(hostIds.get(1));
     assertFails(
         ErrorCode.UNAVAILABLE, "catalog", () -> cluster.callNode(nodeId, new GetRouting(true)));
+  }
+
+  @Test
+  @ExpectedFailure(value = "stale-partition-count", message = "the partition count of node")
+  void partitionCountIsCurrentWhileEveryEarlierPartitionIsCutOffFromTheCatalog() {
+    createCluster(/* nodeCount= */ 5, /* initialPartitionCount= */ 1);
+    List<Integer> cutIds = isolateMajorityOfFirstPartition();
+
+    addPartitions();
+
+    cutIds.forEach(this::checkAnswers);
+  }
+
+  @Test
+  @ExpectedFailure(value = "unfinished-removal", message = "nodes that confirm the stream")
+  void streamThatTheCatalogHasRemovedIsConfirmedByNoPartition() {
+    createCluster(/* nodeCount= */ 5, /* initialPartitionCount= */ 1);
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.callCatalog(cluster.createDeploy("gps", false));
+    DescribeStream lookup = new DescribeStream("acme", "gps");
+    int streamId = cluster.callCatalog(lookup).id();
+    List<Integer> cutIds = isolateMajorityOfFirstPartition();
+
+    commitChange(new RemoveStream("acme", "gps"));
+
+    assertFails(ErrorCode.NOT_FOUND, "gps", () -> cluster.callCatalog(lookup));
+    assertThat(cutIds.stream().filter(nodeId -> confirmsStream(nodeId, streamId)))
+        .as("nodes that confirm the stream")
+        .isEmpty();
+  }
+
+  /** Returns the isolated nodes, which still reach each other. */
+  private List<Integer> isolateMajorityOfFirstPartition() {
+    int leaderId = cluster.getCatalogLeaderId();
+    List<Integer> hostIds = cluster.callNode(leaderId, new GetRouting()).replicaIdsByGroup().get(1);
+    List<Integer> cutIds = hostIds.stream().filter(id -> id != leaderId).limit(2).toList();
+    cluster.isolate(cutIds);
+    cluster.events.runFor(5_000);
+    return cutIds;
+  }
+
+  /** Asks as a client does that cannot reach the catalog's leader. */
+  private boolean confirmsStream(int nodeId, int streamId) {
+    try {
+      cluster.callNode(nodeId, new FindStream("acme", "gps"));
+      cluster.callPartition(nodeId, 1, new CheckStream(streamId));
+      return true;
+    } catch (PawlException _) {
+      return false;
+    }
   }
 
   @Test
