@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,6 +15,37 @@ import org.junit.jupiter.api.Test;
 
 class PoolTest {
   private final Pool pool = new Pool("streams", 64);
+
+  @Test
+  @ExpectedFailure(value = "connectors2/06", message = "a later request has taken the slot")
+  void releasedSlotGoesToTheTenantThatWaitsForIt() throws InterruptedException {
+    Pool slots = new Pool("requests", 1);
+    slots.acquire(1, 1);
+    Thread waiter =
+        new Thread(
+            () -> {
+              try {
+                slots.acquire(2, 1, Duration.ofHours(1));
+              } catch (InterruptedException expected) {
+                // The test has ended.
+              }
+            });
+    waiter.start();
+    while (waiter.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+
+    boolean isOvertaken;
+    // The monitor fixes the order in which the later request runs before the waiter has woken.
+    synchronized (slots) {
+      slots.release(1, 1);
+      isOvertaken = slots.tryAcquire(1, 1);
+    }
+    waiter.interrupt();
+    waiter.join();
+
+    assertThat(isOvertaken).as("a later request has taken the slot").isFalse();
+  }
 
   @Test
   void eachTenantGetsHalfOfWhatTheOthersLeave() {

@@ -20,7 +20,7 @@ class FullVolumeRecoveryTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
   private static final int MIB = 1 << 20;
   private static final int STATES_PER_MIB = 16;
-  private static final String LARGE_STATE_WAT =
+  static final String LARGE_STATE_WAT =
       """
       (module
         (import "pawl" "state_resize" (func $state_resize (param i32)))

@@ -67,6 +67,9 @@ final class TestCluster {
   /** That of the processes that start later. */
   int blobChunkBytes = NodeBlobs.DEFAULT_CHUNK_BYTES;
 
+  /** That of the processes that start later. */
+  long modulePoolBytes = 1L << 40;
+
   final Set<Integer> configuredPeerIds = new HashSet<>();
 
   /** The clocks that replace the plain one, by node. They outlast restarts. */

@@ -30,7 +30,7 @@ final class TestProcess implements NodeEnvironment {
 
   final Node node;
   final Set<Integer> contactedPeerIds = new TreeSet<>();
-  final Pool modulePool = new Pool("module_bytes", 1L << 40);
+  final Pool modulePool;
   int revocationCount;
 
   /** While set, a request that throws fails as in production, instead of failing the test. */
@@ -59,6 +59,7 @@ final class TestProcess implements NodeEnvironment {
     this.nodeId = spec.id();
     this.address = spec.address();
     this.loopCount = loopCount;
+    modulePool = new Pool("module_bytes", cluster.modulePoolBytes);
     List<LoopResources> loops = new ArrayList<>();
     for (int index = 0; index < loopCount; index++) {
       Loop loop = new Loop(index);

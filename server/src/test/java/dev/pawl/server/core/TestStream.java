@@ -28,6 +28,7 @@ import dev.pawl.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 
 /** A stream of a {@link TestCluster} with one module, and a named source that sends to it. */
@@ -71,6 +72,21 @@ final class TestStream {
    * consecutive sequences from {@code firstSequence}. Returns the count of acknowledged messages.
    */
   int sendMessages(long firstSequence, List<String> keys, String payload) {
+    SendSession session = submitFrames(firstSequence, keys, payload);
+    long deadlineMillis = cluster.events.getEpochMillis() + SEND_TIMEOUT_MILLIS;
+    while (session.answerCount < keys.size() && cluster.events.getEpochMillis() < deadlineMillis) {
+      cluster.events.runFor(1);
+    }
+    return session.acknowledgedCount;
+  }
+
+  /** Like {@link #sendMessages}, but waits for no answer. The result supplies the count so far. */
+  IntSupplier submitMessages(long firstSequence, List<String> keys, String payload) {
+    SendSession session = submitFrames(firstSequence, keys, payload);
+    return () -> session.acknowledgedCount;
+  }
+
+  private SendSession submitFrames(long firstSequence, List<String> keys, String payload) {
     List<Integer> leaderIds = getLeaderIdsByGroup();
     long epoch = Sources.createNamedEpoch(cluster.events.getEpochMillis(), 0);
     Map<Integer, List<String>> keysByPartition =
@@ -96,11 +112,7 @@ final class TestStream {
               .node
               .onClientFrame(session, frame.toByteArray());
         });
-    long deadlineMillis = cluster.events.getEpochMillis() + SEND_TIMEOUT_MILLIS;
-    while (session.answerCount < keys.size() && cluster.events.getEpochMillis() < deadlineMillis) {
-      cluster.events.runFor(1);
-    }
-    return session.acknowledgedCount;
+    return session;
   }
 
   byte[] getState(String key) {

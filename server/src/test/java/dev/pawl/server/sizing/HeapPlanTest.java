@@ -69,6 +69,28 @@ class HeapPlanTest {
   }
 
   @Test
+  @ExpectedFailure(value = "capacity/04", message = "limit of the tenants")
+  void admittedHttpConnectionsDoNotGetEveryTenantRefused() {
+    HeapPlan plan = createPlan(2L * HeapPlan.MIN_MEMORY_MIB_PER_LOOP, 2, 1);
+    Pools pools = plan.createPools(new OpenFiles(OpenFiles.RECOMMENDED_LIMIT));
+    NodeMemory memory =
+        plan.createEngineConfig(pools, () -> pools.modules().getCapacity() / 2).memory();
+    // Existing tables grow for as long as no tenant is refused.
+    while (memory.getFreePinnedBytes() > MIB) {
+      memory.addTableBytes(MIB);
+    }
+
+    int connectionCount = 0;
+    while (pools.httpConnections().tryAcquire(connectionCount, 1)) {
+      connectionCount++;
+    }
+
+    assertThat(memory.getTenantLimitPermille())
+        .as("limit of the tenants beside %d connections", connectionCount)
+        .isPositive();
+  }
+
+  @Test
   void aSmallHeapIsReportedAsOvercommitted() {
     assertThat(createPlan(512, 2, 1).isOvercommitted()).isTrue();
     assertThat(createPlan(1024, 10, 3).isOvercommitted()).isTrue();
