@@ -330,7 +330,9 @@ class RebuildTest {
     fixture.advanceMillis(2_000);
     fixture.replica.isHistoryPaused = false;
 
-    assertThat(((Rebuilt) client.readAllPages().getFirst()).removedDeadLetterCount()).isOne();
+    Rebuilt rebuilt = (Rebuilt) client.readAllPages().getFirst();
+    assertThat(rebuilt.removedDeadLetterCount()).isOne();
+    assertThat(rebuilt.after().state()).asString(UTF_8).isEqualTo("aT");
     assertThat(fixture.listDeadLetters()).isEmpty();
   }
 
