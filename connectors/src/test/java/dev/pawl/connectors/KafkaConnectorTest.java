@@ -66,7 +66,7 @@ class KafkaConnectorTest extends ConnectorTestBase {
       waitForRound(outputs, countsByKey, feeder.getRoundCount() + ROUNDS_PER_STEP);
 
       cluster.start(1);
-      client.getAdmin().deleteSubscription(streamId, "initial");
+      client.getAdmin().deleteSubscription(streamId, "initial", /* discardsUnread= */ true);
       startSink(route, "default");
       assertThat(waitForExit(sink)).as("exit status of the fenced sink").isEqualTo(1);
       waitForRound(outputs, countsByKey, feeder.getRoundCount() + ROUNDS_PER_STEP);

@@ -653,15 +653,11 @@ paths:
         - { name: warm_up, in: query, schema: { type: string }, description: "The payload of a message that runs before the module's image is taken, with no effect." }
       requestBody:
         required: true
+        description: The file, or a form with the file as its part module, and optionally a part config that replaces the module's current configuration.
         content:
           application/octet-stream: { schema: { type: string, format: binary } }
-          multipart/form-data:
-            schema:
-              type: object
-              required: [module]
-              properties:
-                module: { type: string, format: binary }
-                config: { type: string, format: binary, description: "Replaces the module's current configuration." }
+          # With a schema of the parts, OpenAPI Generator's TypeScript client imports a model that it omits.
+          multipart/form-data: { schema: { type: string, format: binary } }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -877,15 +873,11 @@ paths:
         - { name: since, in: query, required: true, schema: { type: string }, description: "An instant, epoch milliseconds, or a duration before now such as 1h." }
       requestBody:
         required: true
+        description: The file, or a form with the file as its part module, and optionally a part config that replaces the module's current configuration.
         content:
           application/octet-stream: { schema: { type: string, format: binary } }
-          multipart/form-data:
-            schema:
-              type: object
-              required: [module]
-              properties:
-                module: { type: string, format: binary }
-                config: { type: string, format: binary, description: "Replaces the module's current configuration." }
+          # With a schema of the parts, OpenAPI Generator's TypeScript client imports a model that it omits.
+          multipart/form-data: { schema: { type: string, format: binary } }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Backtest" } } } }
         default: { $ref: "#/components/responses/Problem" }
