@@ -13,6 +13,8 @@ import dev.pawl.backup.repository.ObjectStore;
 import dev.pawl.backup.repository.PackWriter;
 import dev.pawl.backup.repository.Repository;
 import dev.pawl.backup.repository.StoredObject;
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.OutputConsumer;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogBackup.SavedToken;
@@ -25,6 +27,7 @@ import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ReadCut;
@@ -401,7 +404,7 @@ class BackupRacesTest extends BackupTestBase {
             });
 
     assertThatThrownBy(() -> backups.restoreBackup(older, id, "acme"))
-        .hasMessageContaining("cluster version 4");
+        .hasMessageContaining("cluster version 6");
     // The format version follows the magic and the checksum.
     assertThat(Files.readAllBytes(directory.resolve("target/manifests/" + id))[8 + 64])
         .isEqualTo((byte) 4);
@@ -730,11 +733,18 @@ class BackupRacesTest extends BackupTestBase {
     String[] read = {"outputs", "--all-tenants", "--subscription=workers", "--json"};
     Executable finishRestore = startPausedRestore(id, FinishRestore.class);
 
-    List<?> early = run(read).parseRows();
+    var reading = CompletableFuture.supplyAsync(() -> run(read), Thread::startVirtualThread);
+    List<?> early;
+    try (OutputConsumer consumer =
+        client.createConsumer(ConsumerOptions.of(PartitionRequest.ALL_STREAMS))) {
+      early = consumer.poll(Duration.ofSeconds(2));
+    }
+    boolean hasEndedEarly = reading.isDone();
     finishRestore.execute();
 
     assertThat(early).isEmpty();
-    assertThat(run(read).parseRows()).hasSize(1);
+    assertThat(hasEndedEarly).isFalse();
+    assertThat(reading.join().parseRows()).hasSize(1);
   }
 
   @Test
