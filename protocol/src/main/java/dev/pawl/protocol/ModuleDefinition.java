@@ -2,6 +2,7 @@ package dev.pawl.protocol;
 
 import dev.pawl.protocol.values.ClusterFeature;
 import dev.pawl.protocol.values.CodeId;
+import dev.pawl.protocol.values.Removal;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -233,6 +234,10 @@ public record ModuleDefinition(
 
   public ModuleDefinition withVersions(List<Version> newVersions) {
     return new ModuleDefinition(id, name, newVersions, lastRollout, firstId);
+  }
+
+  public Removal describeRemoval(int streamId) {
+    return new Removal(Removal.Kind.MODULE, streamId, firstId == 0 ? id : firstId);
   }
 
   public ModuleDefinition withRollout(Rollout rollout) {

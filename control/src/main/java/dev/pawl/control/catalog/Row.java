@@ -371,7 +371,7 @@ public sealed interface Row
    * @param requiredVersion the last version that a stale copy of the catalog would contradict
    * @param enforcedVersion a version that every affected partition and reachable node has confirmed
    * @param partitions those that the versions between them affect, or null for all
-   * @param removals the latest revocations and removals of tenants in those versions
+   * @param removals the latest revocations and removals of tenants and modules in those versions
    */
   record EnforcementRow(
       long requiredVersion,

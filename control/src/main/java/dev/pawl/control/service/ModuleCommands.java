@@ -399,7 +399,9 @@ final class ModuleCommands {
   Done removeModule(RemoveModule request) {
     StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
     List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
-    modules.remove(getModule(stream, request.module()));
+    ModuleDefinition module = getModule(stream, request.module());
+    modules.remove(module);
+    transaction.addRemoval(module.describeRemoval(stream.definition().id()));
     transaction.put(stream.withModules(modules));
     return new Done();
   }

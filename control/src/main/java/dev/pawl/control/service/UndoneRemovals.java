@@ -10,6 +10,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.values.Removal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,7 +46,8 @@ final class UndoneRemovals {
 
   /** Removes the tenants, streams and modules. No message may have been applied since the loss. */
   void removeObjects() {
-    for (Removal removal : removals) {
+    // A module's removal precedes that of its instances, which then needs nothing.
+    for (Removal removal : removals.stream().sorted(Comparator.comparing(Removal::kind)).toList()) {
       Catalog catalog = writer.getCatalog();
       TenantRow tenant =
           removal.kind() == Removal.Kind.TENANT ? catalog.findTenant((int) removal.id()) : null;
@@ -80,7 +82,7 @@ final class UndoneRemovals {
       return List.of();
     }
     return removal.kind() == Removal.Kind.STREAM
-            || stream.definition().modules().stream().anyMatch(it -> it.id() == removal.id())
+            || stream.definition().modules().stream().anyMatch(it -> isOfModule(removal, it))
         ? List.of(stream)
         : List.of();
   }
@@ -97,17 +99,26 @@ final class UndoneRemovals {
       return;
     }
     List<ModuleDefinition> modules = new ArrayList<>(stream.modules());
-    int index = modules.stream().map(it -> (long) it.id()).toList().indexOf(removal.id());
-    ModuleDefinition module = modules.remove(index);
+    ModuleDefinition module =
+        modules.stream().filter(it -> isOfModule(removal, it)).findFirst().orElseThrow();
     boolean isReset = removal.kind() == Removal.Kind.MODULE_STATE;
     repeatChange(
         (isReset ? "reset" : "removal") + " of module " + path + "/" + module.name(),
         transaction -> {
           if (isReset) {
-            modules.add(index, resetState(module, transaction.allocateObjectId()));
+            modules.set(
+                modules.indexOf(module), resetState(module, transaction.allocateObjectId()));
+          } else {
+            modules.remove(module);
+            transaction.addRemoval(module.describeRemoval(stream.id()));
           }
           transaction.put(row.withModules(modules));
         });
+  }
+
+  private static boolean isOfModule(Removal removal, ModuleDefinition module) {
+    return module.id() == removal.id()
+        || removal.equals(module.describeRemoval(removal.streamId()));
   }
 
   /** The deploy's code is lost, so the module keeps its own. */

@@ -1,7 +1,5 @@
 package dev.pawl.engine.reconciler;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pawl.engine.directory.ActiveStream;
 import dev.pawl.engine.directory.StreamDirectory;
 import dev.pawl.engine.log.RecordType;
@@ -162,7 +160,9 @@ public final class CatalogReconciler {
     }
     for (int moduleId : held.getModuleIds()) {
       if (!directory.isModuleDefined(held.getId(), moduleId)) {
-        noteRemovals(List.of(describeModuleRemoval(held.getId(), moduleId)));
+        // Only the catalog can tell a removal from a reset. It lists a removal until it is noted.
+        noteRemovals(directory.getDefinitions().listPendingRemovals());
+        noteRemovals(List.of(new Removal(Removal.Kind.MODULE_STATE, held.getId(), moduleId)));
         log.append(RecordType.DROP_MODULE, held, moduleId, 0);
       }
     }
@@ -172,15 +172,6 @@ public final class CatalogReconciler {
     return directory.getDefinitions().hasTenant(held.getTenantId())
         ? new Removal(Removal.Kind.STREAM, held.getId(), 0)
         : Removal.ofTenant(held.getTenantId());
-  }
-
-  /** A partition has no names, so the later reset of an older module counts as this one's too. */
-  private Removal describeModuleRemoval(int streamId, int moduleId) {
-    boolean mayBeReset =
-        requireNonNull(directory.findDefinition(streamId)).modules().stream()
-            .anyMatch(it -> it.firstId() != 0 && it.firstId() <= moduleId && moduleId < it.id());
-    return new Removal(
-        mayBeReset ? Removal.Kind.MODULE_STATE : Removal.Kind.MODULE, streamId, moduleId);
   }
 
   /** A note precedes its effect, so a log that has the effect has the note. */

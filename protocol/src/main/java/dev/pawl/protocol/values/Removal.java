@@ -12,8 +12,9 @@ public record Removal(Kind kind, int streamId, long id) {
   public enum Kind {
     TENANT,
     STREAM,
+    /** It has the module's first id, so it also matches a module whose last resets are lost. */
     MODULE,
-    /** The module's instances, by a deploy that reset its state. */
+    /** The module's instances, by its removal or by a deploy that reset its state. */
     MODULE_STATE,
     TOKEN
   }

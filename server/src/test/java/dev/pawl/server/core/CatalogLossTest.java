@@ -2,26 +2,34 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.AcceptLoss;
 import dev.pawl.protocol.CatalogRequest.AddPartitions;
+import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.RestoreIds;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.PauseForwarding;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -72,6 +80,45 @@ class CatalogLossTest {
       TestCluster.assertFails(ErrorCode.NOT_FOUND, "no instance", () -> reset.getState(key));
     }
     assertThat(listHeldStreams()).isEmpty();
+  }
+
+  @Test
+  void removalOfAModuleIsRepeatedAsARemoval() {
+    createCounters("acme", "s");
+    deployCounter("acme", "older", /* resetsState= */ false);
+    deployCounter("acme", "newer", /* resetsState= */ false);
+    deployCounter("acme", "m", /* resetsState= */ true);
+    sendSecondMessages("acme");
+
+    cutSurvivorFromTheCatalog();
+    cluster.callCatalog(new RemoveModule("acme", "s", "older"));
+    deployCounter("acme", "newer", /* resetsState= */ true);
+    cluster.events.runFor(2_000);
+    cluster.callCatalog(new RemoveModule("acme", "s", "newer"));
+    loseOtherDisks();
+
+    assertThat(cluster.callCatalog(new DescribeStream("acme", "s")).modules())
+        .map(ModuleDefinition::name)
+        .containsExactly("m");
+  }
+
+  /** Such a module has no {@link ModuleDefinition#firstId}, also after further resets. */
+  @Test
+  void resetOfAModuleThatWasResetBeforeItsRestoreIsRepeatedAsAReset() {
+    createCounters("acme", "s");
+    deployCounter("acme", "m", /* resetsState= */ true);
+    restoreStreamAsTenant(cluster.callCatalog(new DescribeStream("acme", "s")), "restored");
+    TestStream restored = createCounters("restored", "s");
+
+    cutSurvivorFromTheCatalog();
+    deployCounter("restored", "m", /* resetsState= */ true);
+    loseOtherDisks();
+
+    assertThat(cluster.callCatalog(new DescribeStream("restored", "s")).modules())
+        .map(ModuleDefinition::name)
+        .containsExactly("m");
+    sendSecondMessages("restored");
+    KEYS.forEach(key -> assertThat(restored.getState(key)).hasSize(1));
   }
 
   @Test
@@ -128,6 +175,32 @@ class CatalogLossTest {
     TestStream stream = new TestStream(cluster, tenant, name, ForwardingAfterLossTest.COUNTER_WAT);
     assertThat(stream.sendMessages(0, KEYS, "")).isEqualTo(KEYS.size());
     return stream;
+  }
+
+  private void sendSecondMessages(String tenant) {
+    TestStream stream = new TestStream(cluster, tenant, "s", ForwardingAfterLossTest.COUNTER_WAT);
+    stream.setSource("second");
+    assertThat(stream.sendMessages(0, KEYS, "")).isEqualTo(KEYS.size());
+  }
+
+  private void deployCounter(String tenant, String module, boolean resetsState) {
+    byte[] wasm = TestCluster.compile(ForwardingAfterLossTest.COUNTER_WAT);
+    cluster.callCatalog(new DeployModule(tenant, "s", module, wasm, resetsState));
+  }
+
+  private void restoreStreamAsTenant(StreamDefinition saved, String tenant) {
+    RestoreIds ids =
+        cluster.callCatalog(
+            new BeginRestore(
+                List.of(new SavedTenant(1, tenant, Quotas.DEFAULT, List.of())),
+                List.of(new StreamOrigin(1, 1, 0, 1, 2, List.of()))));
+    int streamId = ids.firstStreamIds().getFirst();
+    var stream =
+        new StreamDefinition(streamId, 0, tenant, saved.name(), false, saved.modules(), List.of());
+    byte[] wasm = TestCluster.compile(ForwardingAfterLossTest.COUNTER_WAT);
+    cluster.callCatalog(
+        new RestoreObjects(ids.firstTenantId(), List.of(wasm), List.of(stream), List.of()));
+    cluster.callCatalog(new FinishRestore(ids.firstTenantId(), null));
   }
 
   private String createToken() {
