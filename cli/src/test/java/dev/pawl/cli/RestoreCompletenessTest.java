@@ -207,6 +207,22 @@ class RestoreCompletenessTest extends BackupTestBase {
   }
 
   @Test
+  void clusterBelowVersion6RefusesAnAbortedVersion() throws IOException {
+    stopCluster();
+    startCluster(spec -> spec.withSetting("max-cluster-version", "5"));
+    run("tenant", "create", "acme");
+    deploy("acme/gps/counter", COUNTER);
+    String plainId = backups.createBackup(access, false).id();
+    ClusterAccess aborted =
+        mapReplies(CatalogBackup.class, catalog -> mapVersions(catalog, Version::toAborted));
+    String abortedId = backups.createBackup(aborted, false).id();
+
+    assertThatThrownBy(() -> replaceTenant(abortedId))
+        .hasMessageContaining("needs cluster version 6");
+    assertThat(backups.restoreBackup(access, plainId, "acme")).isOne();
+  }
+
+  @Test
   void readsTheLayoutsThatAnEarlierCommandHasDropped() throws IOException {
     String module = "acme/gps/counter";
     String conversion = " export const stateVersion = 2; export function onUpgrade(p, c) {%s}";
@@ -242,10 +258,13 @@ class RestoreCompletenessTest extends BackupTestBase {
   }
 
   private static CatalogBackup dropLayouts(CatalogBackup catalog) {
+    return mapVersions(catalog, it -> it.withOldestLayout(Version.INFERRED, false));
+  }
+
+  private static CatalogBackup mapVersions(CatalogBackup catalog, UnaryOperator<Version> mapper) {
     StreamDefinition stream = catalog.streams().getFirst();
     ModuleDefinition module = stream.modules().getFirst();
-    List<Version> versions =
-        module.versions().stream().map(it -> it.withOldestLayout(Version.INFERRED, false)).toList();
+    List<Version> versions = module.versions().stream().map(mapper).toList();
     return catalog.withStreams(List.of(stream.withModules(List.of(module.withVersions(versions)))));
   }
 

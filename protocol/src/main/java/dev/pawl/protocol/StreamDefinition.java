@@ -88,14 +88,18 @@ public record StreamDefinition(
         slices);
   }
 
-  /** Returns the lowest cluster version whose nodes keep its hold and can run its modules. */
+  /**
+   * Returns the lowest cluster version whose nodes keep its hold and the marks of its aborted
+   * versions, and can run its modules.
+   */
   public int getRequiredClusterVersion() {
+    List<ModuleDefinition.Version> versions =
+        modules.stream().flatMap(module -> module.versions().stream()).toList();
+    if (versions.stream().anyMatch(ModuleDefinition.Version::isAborted)) {
+      return ClusterFeature.ABORTED_VERSIONS.getVersion();
+    }
     int level =
-        modules.stream()
-            .flatMap(module -> module.versions().stream())
-            .mapToInt(ModuleDefinition.Version::executionLevel)
-            .max()
-            .orElse(0);
+        versions.stream().mapToInt(ModuleDefinition.Version::executionLevel).max().orElse(0);
     if (level > THIRD_SCRIPT_ENGINE_LEVEL) {
       return ClusterFeature.FOURTH_SCRIPT_ENGINE.getVersion();
     }
