@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,27 +82,36 @@ class BackupCommandsTest extends ClientCommandsTestBase {
 
   @Test
   void outputsGetNewIdsOnlyIfTheClusterHasUsedTheirs() throws IOException {
-    sendCsv(0, 50).assertSuccess();
-    run("backup", "create", target).assertSuccess();
-    Map<String, String> savedOutputs = readOutputsById(cluster);
-    String input = writeFile("trial.csv", "id\na\nb\nc\nd\ne\nf\n").toString();
+    // Both clusters are new, so their ids overlap. Those of the shared one depend on earlier tests.
+    Map<String, String> savedOutputs;
+    try (LocalCluster source = startSingleNode(1)) {
+      savedOutputs = createOutputs(source, 50);
+      runOn(source, "backup", "create", target).assertSuccess();
+    }
 
-    try (LocalCluster other = startSingleNode(2)) {
-      runOn(other, "tenant", "create", "own").assertSuccess();
-      runOn(other, "module", "deploy", "own/gps/rule", directory.resolve("appender.wat").toString())
-          .assertSuccess();
-      runOn(other, "send", "own/gps", "--file", input, "--key-field=id").assertSuccess();
-      List<String> usedIds = runOn(other, "outputs", "own/gps", "--json").parseColumn("id");
-      runOn(other, "tenant", "remove", "own", "--discard-unread").assertSuccess();
+    try (LocalCluster other = startSingleNode(1)) {
+      Set<String> usedIds = createOutputs(other, 6).keySet();
+      runOn(other, "tenant", "remove", tenant, "--discard-unread").assertSuccess();
       runOn(other, "backup", "restore", target, "--tenant", tenant).assertSuccess();
 
-      assertThat(usedIds).hasSize(6);
-      savedOutputs.keySet().removeAll(usedIds);
-      assertThat(readOutputsById(other))
-          .hasSize(50)
-          .containsAllEntriesOf(savedOutputs)
-          .doesNotContainKeys(usedIds.toArray(String[]::new));
+      Map<String, String> keptOutputs = new HashMap<>(savedOutputs);
+      keptOutputs.keySet().removeAll(usedIds);
+      assertThat(keptOutputs).hasSize(44);
+      Map<String, String> restoredOutputs = readOutputsById(other);
+      assertThat(restoredOutputs).containsAllEntriesOf(keptOutputs);
+      assertThat(restoredOutputs.keySet()).doesNotContainAnyElementsOf(usedIds);
+      assertThat(restoredOutputs.values())
+          .containsExactlyInAnyOrderElementsOf(savedOutputs.values());
     }
+  }
+
+  private Map<String, String> createOutputs(LocalCluster other, int outputCount)
+      throws IOException {
+    runOn(other, "tenant", "create", tenant).assertSuccess();
+    runOn(other, "module", "deploy", module, directory.resolve("appender.wat").toString())
+        .assertSuccess();
+    runOn(other, createCsvSend(0, outputCount)).assertSuccess();
+    return readOutputsById(other);
   }
 
   @Test
