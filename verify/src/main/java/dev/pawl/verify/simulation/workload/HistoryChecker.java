@@ -88,10 +88,12 @@ public final class HistoryChecker {
     InstanceId instance =
         new InstanceId(refusal.streamId(), refusal.letter().module(), refusal.letter().key());
     if (refusal.isSuperseded()) {
+      long minTrapNanos = estimateMinTrapNanos(instance, refusal.letter());
       Invariant.TIMERS_FIRE_ONCE.require(
           getSteps(instance).stream()
                   .anyMatch(step -> setsTimerAgain(step.delivery(), refusal.letter()))
               || history.getClears(instance).stream()
+                  .filter(clear -> clear.interval().endNanos() >= minTrapNanos)
                   .anyMatch(clear -> clear.interval().startNanos() <= refusal.receivedAtNanos()),
           "%s was refused, but no message set its timer again, and its instance was not cleared",
           refusal.letter());
@@ -104,6 +106,17 @@ public final class HistoryChecker {
             .anyMatch(reset -> reset.interval().startNanos() <= refusal.receivedAtNanos()),
         "%s was refused for a reset of its module, but none followed its version",
         refusal.letter());
+  }
+
+  /** Returns when the last message was created that the instance applied before the trap. */
+  private long estimateMinTrapNanos(InstanceId instance, DeadLetter letter) {
+    return getSteps(instance).stream()
+        .map(step -> step.delivery().content())
+        .filter(
+            it -> it.kind() == GuestOutput.Kind.MESSAGE && it.timeMillis() < letter.timeMillis())
+        .mapToLong(output -> history.getMessage(output.messageId()).createdAtNanos)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   private boolean setsTimerAgain(Delivery delivery, DeadLetter letter) {
