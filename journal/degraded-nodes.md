@@ -16,7 +16,7 @@ Only the last was built.
 | Followers campaign when a leader commits late | The slow leader hears of that late too, and its clients wait meanwhile |
 | **The leader steps down if the handover has not ended after half a second** | Chosen (`StepDownRule`). It needs no new frame, so it works during an upgrade |
 
-- **No churn.** The voters that are 8 times as fast must form a quorum. An overload slows all alike, and while one node is out, no second can go.
+- **Against churn.** The voters that are 8 times as fast must form a quorum. An overload slows all alike, and while one node is out, no second can go.
 - **The election.** The leader tells the follower to which it has sent most to campaign. Its own log is the longest, so it does not campaign for 2 s. After that it does, in case the others cannot.
 - **Links.** While entries are uncommitted, each heartbeat times a round of confirmation (`LinkMonitor`). A fifth of the shortest round trip goes into the frames' field for the sync delay, so the rules for disks cover links.
 - **Queued frames** would restart the followers' timeouts for as long as they last, so the leader resets its connections. A node that leads nothing cannot measure its link, and so declines leadership for 30 s.
@@ -69,3 +69,12 @@ In the first two `zipf` runs before, and the first after, the VM waited for its 
 - A link is judged by the shortest round trip of a loop, so one that is slow to only some peers of a large cluster is not noticed.
 - One busy partition behind a slow link may keep its round trip under 500 ms, and then keeps its leader.
 - The status calls a node behind a saturated link down.
+
+## An independent check
+
+A model-run test on a saturated machine found no loss or wrong answer in 297,000 recorded messages, half of them in a mixed cluster with 0.3.0. It left these leads, each seen in few runs:
+
+- Starved of CPU, a node twice judged its healthy link slow, and stepped down 709 times. With 1,024 partitions, an overloaded cluster had about 3,500 campaigns in 45 s, against 2,550 in 0.3.0 under unequal conditions.
+- Overloaded with 240 partitions, throughput was 21% and 55% below 0.3.0's in two alternating pairs; with 48, side by side, 2 to 5%.
+- On five nodes with slow links, the worst latency was 12 s. Leaders stepped down for a silent quorum, which starts no hold-off, and never by the rule for links.
+- If a node dies while another rebuilds a replica that it discarded for space, that partition waits for the dead node.
