@@ -18,6 +18,7 @@ Comparing the cursors alone was rejected: a partition does not store a commit th
 
 - A script that removes a stream or tenant with unread outputs must pass `--discard-unread`. The request asks for the check, so clients of 0.3.0, which cannot confirm, are not refused.
 - An unconfirmed removal needs all of the tenant's partitions before it is decided, and takes two polls and a hold, like a deploy.
+- A catalog leader that still runs 0.3.0 makes only the checks of 0.3.0.
 - A partition whose leader still runs 0.3.0 reports neither dead letters, nor incoming messages, nor other cursors. There the check is that of 0.3.0 until the node is upgraded.
 - If the outputs between two cursors are not in memory, the partition assumes that there is one.
 

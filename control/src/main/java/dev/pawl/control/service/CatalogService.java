@@ -136,6 +136,7 @@ public final class CatalogService {
   private final RevisionRounds rounds;
   private final RevisionPropagator revisionPropagator;
   private final ChangeExecutor changes;
+  private final StreamCreationLock creationLock = new StreamCreationLock();
   private final CheckedRemovals removals;
   private final CheckedDeploys deploys;
   private final ChangeLimiter limiter;
@@ -172,7 +173,7 @@ public final class CatalogService {
     this.stager = stager;
     binaries = new BinaryRequests(writer, stager, changes);
     new BlobMigration(writer, stager).start(timers);
-    removals = new CheckedRemovals(writer, poller, rounds, changes);
+    removals = new CheckedRemovals(writer, poller, rounds, changes, creationLock);
     deploys = new CheckedDeploys(writer, poller, rounds, changes);
     limiter = new ChangeLimiter(clock);
     lossChecker = new LossChecker(writer, timers, poller);
@@ -556,7 +557,11 @@ public final class CatalogService {
     StreamRow stream = writer.getCatalog().findStreamRow(target.tenant(), target.stream());
     if (!writer.hasCapacity()) {
       attempt.responder().fail(ErrorCode.UNAVAILABLE, "the catalog is busy, or its volume is full");
-    } else if (stream == null || !wouldChange(command)) {
+    } else if (stream == null) {
+      if (!creationLock.tryDelay(target.tenant(), () -> changeModule(attempt, target, command))) {
+        changes.execute(attempt, command);
+      }
+    } else if (!wouldChange(command)) {
       changes.execute(attempt, command);
     } else {
       int streamId = stream.definition().id();

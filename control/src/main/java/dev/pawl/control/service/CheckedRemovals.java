@@ -31,6 +31,7 @@ import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.values.ClusterFeature;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -80,16 +81,18 @@ final class CheckedRemovals {
   private final PartitionPoller poller;
   private final RevisionRounds rounds;
   private final ChangeExecutor changes;
+  private final StreamCreationLock creationLock;
 
   /** The requests whose poll is not part of a round. */
   private final Set<Responder> pendingResponders = new LinkedHashSet<>();
 
   CheckedRemovals(
-      CatalogWriter writer, PartitionPoller poller, RevisionRounds rounds, ChangeExecutor changes) {
+      CatalogWriter writer, PartitionPoller poller, RevisionRounds rounds, ChangeExecutor changes, StreamCreationLock creationLock) {
     this.writer = writer;
     this.poller = poller;
     this.rounds = rounds;
     this.changes = changes;
+    this.creationLock = creationLock;
   }
 
   /** Returns whether {@code request} may discard data, and its caller has not confirmed that. */
@@ -241,15 +244,34 @@ final class CheckedRemovals {
    * first poll spares them the hold if the removal is refused, or a partition is unavailable.
    */
   private void removeStreams(String tenant, Removal removal) {
+    if (listStreamIds(tenant).isEmpty()) {
+      changes.execute(removal.attempt(), removal.command());
+      return;
+    }
+    pollWithoutHold(
+        removal,
+        totals -> {
+          if (isRefused(removal, totals)) {
+            execute(removal, totals);
+          } else {
+            creationLock.acquire(tenant, () -> holdStreams(tenant, removal));
+          }
+        });
+  }
+
+  /** Releases {@link #creationLock}, also at the end of the term, which fails every round. */
+  private void holdStreams(String tenant, Removal removal) {
     Attempt attempt = removal.attempt();
     List<Integer> streamIds = listStreamIds(tenant);
-    if (streamIds.isEmpty()) {
+    if (!writer.isOpen() || streamIds.isEmpty()) {
       changes.execute(attempt, removal.command());
+      creationLock.release(tenant);
       return;
     }
     Consumer<Totals> decision =
         totals -> {
-          if (streamIds.containsAll(listStreamIds(tenant))) {
+          // A restore adds streams without the lock.
+          if (new HashSet<>(streamIds).containsAll(listStreamIds(tenant))) {
             execute(removal, totals);
           } else {
             attempt
@@ -257,18 +279,22 @@ final class CheckedRemovals {
                 .fail(ErrorCode.UNAVAILABLE, "nothing was changed: the tenant has a new stream");
           }
         };
-    pollWithoutHold(
-        removal,
-        totals -> {
-          if (isRefused(removal, totals)) {
-            execute(removal, totals);
-          } else {
-            rounds.checkWhileAllHeld(
-                streamIds,
-                failure -> failCheck(attempt, failure),
-                onChecked -> poll(removal, onChecked, decision));
-          }
-        });
+    rounds.checkWhileAllHeld(
+        streamIds,
+        failure -> {
+          failCheck(attempt, failure);
+          creationLock.release(tenant);
+        },
+        onChecked ->
+            poll(
+                removal,
+                action ->
+                    onChecked.accept(
+                        () -> {
+                          action.run();
+                          creationLock.release(tenant);
+                        }),
+                decision));
   }
 
   private List<Integer> listStreamIds(String tenant) {

@@ -97,6 +97,33 @@ class CatalogServiceTest {
     assertThat(cluster.callCatalog(new DescribeStream("acme", "s")).isHeld()).isFalse();
   }
 
+  /** Each request has one attempt, so a retry cannot hide that one kind starves the other. */
+  @Test
+  void checkedRemovalsAndCreationsOfStreamsTakeTurns() {
+    List<String> streams = IntStream.range(0, 20).mapToObj(index -> "s" + index).toList();
+    streams.forEach(stream -> cluster.callCatalog(createDeploy(stream)));
+    int leaderId = cluster.getCatalogLeaderId();
+    List<CatalogRequest<?>> requests = new ArrayList<>();
+    for (String stream : streams) {
+      requests.add(new RemoveStream("acme", stream, true, true));
+      requests.add(createDeploy("new-" + stream));
+    }
+    List<ChangeId> changeIds = requests.stream().map(_ -> cluster.beginChange()).toList();
+
+    List<CompletableFuture<?>> replies = new ArrayList<>();
+    for (int index = 0; index < requests.size(); index++) {
+      replies.add(
+          cluster.submitChange(
+              leaderId, Principal.OPERATOR, requests.get(index), changeIds.get(index)));
+      cluster.events.runFor(1);
+    }
+    replies.forEach(cluster::await);
+
+    assertThat(cluster.callCatalog(new ListStreams(null)).streams())
+        .hasSameSizeAs(streams)
+        .allMatch(stream -> stream.name().startsWith("new-"));
+  }
+
   @Test
   void concurrentChangesShareARoundAndARetryChangesNothing() {
     List<String> streams = IntStream.range(0, 20).mapToObj(index -> "s" + index).toList();
