@@ -3,9 +3,13 @@ package dev.pawl.cli.terminal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** Makes users' text safe to print: it cannot move the cursor, reorder a line or start another. */
 public final class TerminalText {
+  /** Marks a shared object in a script's state. An escape there would make the JSON invalid. */
+  private static final Pattern SHARED_OBJECT_LABEL = Pattern.compile(" \\t[ \\t]{0,15}[{\\[]");
+
   private TerminalText() {}
 
   /** Replaces control and invisible formatting characters with JSON escapes. */
@@ -30,7 +34,15 @@ public final class TerminalText {
                 unit ->
                     unit == '\uFFFD'
                         || (Character.isISOControl(unit) && "\n\r\t".indexOf(unit) < 0));
-    return isText ? escape(text) : "0x" + HexFormat.of().formatHex(bytes);
+    return isText ? escapeAroundLabels(text) : "0x" + HexFormat.of().formatHex(bytes);
+  }
+
+  private static String escapeAroundLabels(String text) {
+    String[] parts = SHARED_OBJECT_LABEL.splitWithDelimiters(text, -1);
+    for (int index = 0; index < parts.length; index += 2) {
+      parts[index] = escape(parts[index]);
+    }
+    return String.join("", parts);
   }
 
   private static boolean isPrintableAscii(String text) {
