@@ -87,7 +87,11 @@ final class CheckedRemovals {
   private final Set<Responder> pendingResponders = new LinkedHashSet<>();
 
   CheckedRemovals(
-      CatalogWriter writer, PartitionPoller poller, RevisionRounds rounds, ChangeExecutor changes, StreamCreationLock creationLock) {
+      CatalogWriter writer,
+      PartitionPoller poller,
+      RevisionRounds rounds,
+      ChangeExecutor changes,
+      StreamCreationLock creationLock) {
     this.writer = writer;
     this.poller = poller;
     this.rounds = rounds;

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.multipart.HttpPostMultipartRequestDecoder;
 import io.netty.handler.codec.http.multipart.InterfaceHttpData;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 record ModuleUpload(byte[] binary, byte @Nullable [] config) {
   private static final Set<String> PART_NAMES = Set.of("module", "config");
   private static final Pattern BOUNDARY = Pattern.compile("(?i)boundary=\"?([^\";]{1,70})");
+  private static final Pattern ENCODING_HEADER =
+      Pattern.compile("(?im)^content-(transfer-)?encoding: *+(?!7bit|8bit|binary|identity).{1,40}");
 
   private static final String EXPECTED_FORM =
       "a multipart body must be a complete form with one part named module, and at most one named config";
@@ -56,7 +59,7 @@ record ModuleUpload(byte[] binary, byte @Nullable [] config) {
 
   private static Map<String, byte[]> decodeParts(String contentType, byte[] body)
       throws IOException {
-    long expectedCount = countParts(contentType, body);
+    long expectedCount = countPlainParts(contentType, body);
     var request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.POST, "/", Unpooled.wrappedBuffer(body));
@@ -79,18 +82,28 @@ record ModuleUpload(byte[] binary, byte @Nullable [] config) {
     }
   }
 
-  /** The decoder silently omits a part that is cut short, so this counts the delimiters. */
-  private static long countParts(String contentType, byte[] body) {
+  /** The decoder silently omits a part that is cut short, and decodes none, so this checks both. */
+  private static int countPlainParts(String contentType, byte[] body) {
     Matcher boundary = BOUNDARY.matcher(contentType);
     if (boundary.find()) {
       String delimiter = "--" + boundary.group(1);
       String text = new String(body, StandardCharsets.ISO_8859_1).stripTrailing();
-      long count =
-          Pattern.compile(delimiter + "\r\n", Pattern.LITERAL).matcher(text).results().count();
+      // The first section is the preamble, and the limit leaves one for any further parts.
+      String[] sections = text.split(Pattern.quote(delimiter + "\r\n"), PART_NAMES.size() + 2);
+      int count = sections.length - 1;
       if (text.endsWith("\r\n" + delimiter + "--") && count <= PART_NAMES.size()) {
+        Arrays.stream(sections).skip(1).forEach(ModuleUpload::requirePlainPart);
         return count;
       }
     }
     throw Problems.createInvalidArgument(EXPECTED_FORM);
+  }
+
+  private static void requirePlainPart(String part) {
+    Matcher header = ENCODING_HEADER.matcher(part.split("\r\n\r\n", 2)[0]);
+    if (header.find()) {
+      throw Problems.createInvalidArgument(
+          "a part has the header '%s'; send it unencoded".formatted(header.group()));
+    }
   }
 }

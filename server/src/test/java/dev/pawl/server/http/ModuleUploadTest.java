@@ -58,6 +58,26 @@ class ModuleUploadTest {
     assertThat(ModuleUpload.parse("text/javascript", new byte[] {1}).binary()).containsExactly(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Content-Transfer-Encoding: base64", "content-encoding:gzip"})
+  void encodedPartIsRefused(String header) {
+    assertThatThrownBy(() -> parse(formatFormWithHeader(header)))
+        .hasMessageContainingAll(header, "unencoded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Content-Transfer-Encoding: 8bit", "Content-Transfer-Encoding: BINARY"})
+  void unencodedPartMayHaveAnyContent(String header) throws IOException {
+    assertThat(parse(formatFormWithHeader(header)).config()).asString().contains("gzip");
+  }
+
+  private static String formatFormWithHeader(String header) {
+    String config = formatPart("config", false, "\r\nContent-Encoding: gzip\r\n");
+    return formatPart("module", true, "a")
+        + config.replaceFirst("\r\n\r\n", "\r\n" + header + "\r\n\r\n")
+        + END;
+  }
+
   @Test
   void truncatedFormIsRefused() {
     String body = formatPart("module", true, "a") + formatPart("config", true, "b") + END.strip();
