@@ -36,4 +36,4 @@ The first version merged in `HistoryChunk`, which made a cycle of packages.
 
 - After a repair or a move, a tenant that has lost older history can be refused a time between that loss and its oldest copied record, since copied extracts have no start time.
 - The time of a repair at full size was not measured.
-- In one of two runs of suspects/15, a search of the files found the inputs of 2 of 60 keys on two disks, not three. Every rebuild succeeded. The cause is unknown.
+- In one of two runs of suspects/15, a search of the files found the inputs of 2 of 60 keys on two disks, not three. Every rebuild succeeded. A [chunk without a time](bugs/chunk-without-a-time.md) has that effect.

@@ -7,7 +7,7 @@
   The case needs a log that ends exactly at the snapshot, which is likely in an idle group or at an election.
 - **Fix:** The WAL keeps the term of a snapshot's last entry, in a field of the gap's run that was always 0. From cluster version 4, a request has that term, and a source that has that entry sends its history.
   Among replicas with the same gap, those that lack the term wait for the one that has it.
-- **Limit:** The case remains below cluster version 4, and for snapshots that an earlier release has installed.
+- **Limit:** The case remains below cluster version 4, and for snapshots that an earlier release has installed. No fix is possible there, since the term is neither sent nor stored. `logThatEndsAtASnapshotFillsItsGapBelowClusterVersion4` is expected to fail.
 - **Test:** `CompleteHistoryTest.logThatEndsAtAnotherReplicasSnapshotFillsItsGap`. Before the fix, the replaced disk lacked every entry up to the snapshot.
 
 | Option | Why not |

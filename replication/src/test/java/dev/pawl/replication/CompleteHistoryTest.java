@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.replication.transport.Message;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -97,6 +98,25 @@ class CompleteHistoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void logThatEndsAtAnotherReplicasSnapshotFillsItsGap(boolean isRestarted) {
+    checkLogThatEndsAtASnapshotFillsItsGap(isRestarted);
+  }
+
+  @Test
+  @ExpectedFailure(value = "log-ends-at-snapshot", message = "entries that node")
+  void logThatEndsAtASnapshotFillsItsGapBelowClusterVersion4() {
+    cluster.hasProvenRestarts = false;
+    cluster.getNodes().forEach(TestNode::kill);
+    cluster.runFor(1_000);
+    cluster.getNodes().forEach(TestNode::start);
+    cluster.getNodes().forEach(this::configure);
+    cluster.healAndConverge(cluster.getNodes());
+    cluster.waitForLeader().getHost().transferLeadership(GROUP, first.id);
+    cluster.waitUntil("node 1 leads", () -> first.isLeading(GROUP));
+
+    checkLogThatEndsAtASnapshotFillsItsGap(false);
+  }
+
+  private void checkLogThatEndsAtASnapshotFillsItsGap(boolean isRestarted) {
     cluster.getNodes().forEach(node -> node.getHost().setDemotionEnabled(false));
     cluster.network.isolate(rebuilt);
     long snapshotIndex = writeHistoryUntilBaseExceeds(first, 10);

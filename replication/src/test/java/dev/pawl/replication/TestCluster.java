@@ -47,6 +47,10 @@ public final class TestCluster {
 
   List<Integer> lateDemotionIds = List.of();
 
+  /** Whether the nodes that start from now on run as at cluster version 4 or later. */
+  boolean hasProvenRestarts = true;
+
+
   private long lastHistoryEpoch;
 
   public TestCluster(long seed, int nodeCount, ReplicationConfig config) {

@@ -54,7 +54,9 @@ public final class TestNode implements Clock, ReplicaListener {
             new Transport(),
             this::createMachine,
             this);
-    host.enableProvenRestarts();
+    if (cluster.hasProvenRestarts) {
+      host.enableProvenRestarts();
+    }
     host.deferDemotions(cluster.lateDemotionIds);
     if (cluster.arbiter != null) {
       host.setArbiters(_ -> null);

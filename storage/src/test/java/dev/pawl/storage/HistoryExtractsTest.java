@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -40,6 +42,9 @@ class HistoryExtractsTest {
   private static final int NOISY = 2;
   private static final int GROUP = 1;
   private static final int OTHER_GROUP = 2;
+
+  /** Enough to keep the threads that read history busy. */
+  private static final int CONCURRENT_READ_COUNT = 8;
 
   /** A command is a list of owners, each with a sized part. */
   private static final class Splitter implements HistorySplitter {
@@ -317,6 +322,92 @@ class HistoryExtractsTest {
 
     assertThat(IntStream.of(QUIET, 3, 4).map(ownerId -> checkHistory(GROUP, ownerId)))
         .containsExactly(10, 10, 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DAMAGED_MANIFEST", "DELETED_MANIFEST"})
+  void lostExtractsAreStillAGapAfterARestart(Fault fault) throws IOException {
+    SimulatedNode peer = createNodeWithTwoExtracts(2);
+    createNodeWithTwoExtracts(3);
+    injectFault(fault);
+    appendBurst(GROUP);
+
+    node.restart();
+    node.getStorage().setHistorySplitter(splitter);
+    SimulatedNode repaired = node;
+    replayEntriesTo(peer);
+    node = repaired;
+    copyHistory(GROUP, false, peer);
+
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(20);
+  }
+
+  @Test
+  void lossIsForgottenOnceItsHistoryHasExpired() throws IOException {
+    createNodeWithTwoExtracts(2);
+    injectFault(Fault.DELETED_MANIFEST);
+    node.runFor(CONFIG.historyAge().plusMinutes(1));
+
+    node.restart();
+
+    assertThat(node.getLog(GROUP).getDamageCount()).isZero();
+    assertThat(node.listFiles("data/wal", "extract.loss")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(value = "chunks-without-extracts", message = "parts after the burst")
+  void chunkThatWasCopiedWithoutASplitterLeavesAnExtract() {
+    appendCommands(GROUP, 10, 100, _ -> QUIET);
+    SimulatedNode target = new SimulatedNode(2);
+    target.getDisk().setConfig(CONFIG);
+    moveGroupsTo(target);
+    assertThat(checkHistory(GROUP, QUIET)).isEqualTo(10);
+
+    node.getStorage().setHistorySplitter(splitter);
+    appendBurst(GROUP);
+
+    assertThat(checkHistory(GROUP, QUIET)).as("parts after the burst").isEqualTo(10);
+  }
+
+  /** A receiver takes a chunk without a time for expired, and ends its copy. */
+  @Test
+  void chunkHasItsTimeIfItsSegmentIsDeletedDuringTheRead() {
+    node.runFor(Duration.ofSeconds(1));
+    appendCommands(GROUP, 50, 20_000, _ -> NOISY);
+    List<Long> writeTimes = new ArrayList<>();
+
+    IntStream.range(0, CONCURRENT_READ_COUNT).forEach(_ -> exportOldestEntries(2, writeTimes));
+    appendBurst(GROUP);
+    appendBurst(GROUP);
+
+    assertThat(writeTimes).isNotEmpty();
+    assertThat(Collections.min(writeTimes)).isGreaterThanOrEqualTo(1_000);
+  }
+
+  /** Keeps reading the oldest whole entry, and collects the time of each chunk. */
+  private void exportOldestEntries(long successorIndex, List<Long> writeTimes) {
+    node.getLog(GROUP)
+        .exportHistory(
+            new HistoryGap(successorIndex, term),
+            1,
+            _ -> Long.MAX_VALUE,
+            chunk -> {
+              boolean isWhole = !chunk.entries().isEmpty() && !chunk.isExtract();
+              if (isWhole) {
+                writeTimes.add(chunk.writeMillis());
+              }
+              exportOldestEntries(successorIndex + (isWhole ? 0 : 1), writeTimes);
+            });
+  }
+
+  /** Appends the entries that {@code peer} lacks, and makes it the current node. */
+  private void replayEntriesTo(SimulatedNode peer) {
+    node = peer;
+    long lastIndex = peer.getLog(GROUP).getLastIndex();
+    for (LogEntry entry : entriesByGroupId.get(GROUP).tailMap(lastIndex + 1).values()) {
+      node.getLog(GROUP).append(entry);
+      releaseEntries(GROUP);
+    }
   }
 
   /** Every such node has the same entries. */

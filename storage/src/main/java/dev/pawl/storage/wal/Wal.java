@@ -129,7 +129,7 @@ public final class Wal implements Closeable {
             recovery.backdateMarkers(),
             ownerUsage,
             owner.directoryId(),
-            config.historyBytes(),
+            config,
             context);
     archive = new HistoryArchive(directory, segments, extracts, expiryClock, config, context);
     reclaimer =

@@ -25,6 +25,9 @@ public final class HistoryCursor {
   /** Stands for an owner whose extracts do not count. */
   private static final int NO_OWNER = -1;
 
+  /** The time of an entry whose segment was deleted while it was read. */
+  private static final long DELETED_MILLIS = -1;
+
   private final GroupIndex group;
   private final EntryCursor walCursor;
   private final HistoryArchive archive;
@@ -174,7 +177,9 @@ public final class HistoryCursor {
       return entry;
     }
     if (entry != null) {
-      writeMillis = archive.getSegmentMillis(walCursor.getSegmentNumber());
+      long number = walCursor.getSegmentNumber();
+      long segmentMillis = archive.getSegmentMillis(number);
+      writeMillis = number < segments.getFirstNumber() ? DELETED_MILLIS : segmentMillis;
     }
     return entry;
   }
@@ -328,7 +333,10 @@ public final class HistoryCursor {
     try {
       LogEntry first = find(firstIndex);
       if (first == null) {
-        return findNewestLostPart(firstIndex, includesUncopied);
+        // The file may have become an extract since it was listed.
+        return oldestFile != null
+            ? new HistoryGap(firstIndex, oldestFile.firstTerm())
+            : findNewestLostPart(firstIndex, includesUncopied);
       }
       return new HistoryGap(
           firstIndex,
@@ -504,7 +512,7 @@ public final class HistoryCursor {
             hasLastEntry && entries.isEmpty() && find(index) == null
                 ? findInWal(index)
                 : find(index);
-        if (entry == null) {
+        if (entry == null || writeMillis == DELETED_MILLIS) {
           break;
         }
         long entryMillis =

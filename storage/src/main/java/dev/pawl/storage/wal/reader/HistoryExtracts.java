@@ -8,6 +8,7 @@ import dev.pawl.protocol.wire.WireReader;
 import dev.pawl.protocol.wire.WireWriter;
 import dev.pawl.storage.HistorySplitter;
 import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.DamageCounter;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.Scrubber;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -98,11 +98,7 @@ public final class HistoryExtracts {
   private final Clock clock;
   private final DamageCounter damageCounter;
   private final Set<Long> damagedFileIds = ConcurrentHashMap.newKeySet();
-
-  /** The newest segment whose extracts were lost by damage, which peers may still have, or -1. */
-  private final AtomicLong lostNumber = new AtomicLong(-1);
-
-  private final AtomicLong lossCount = new AtomicLong();
+  private final ExtractLosses losses;
   private volatile Coverage coverage = new Coverage(Map.of(), 0, Map.of());
 
   /** The segment up to which the chains reach. */
@@ -119,7 +115,7 @@ public final class HistoryExtracts {
       BackdateMarkers backdateMarkers,
       OwnerUsage usage,
       long walId,
-      long historyBytes,
+      StorageConfig config,
       StorageContext context) {
     clock = context.clock();
     damageCounter = context.damageCounter();
@@ -129,12 +125,14 @@ public final class HistoryExtracts {
     this.usage = usage;
     files = new ExtractFiles(directory, walId);
     manifestPath = directory.path().resolve("extract.manifest");
-    budgetBytes = historyBytes / BUDGET_DIVISOR;
+    budgetBytes = config.historyBytes() / BUDGET_DIVISOR;
+    losses = new ExtractLosses(directory, files, config.historyAge(), clock);
   }
 
   /** Discards the files if segments were deleted without an update of the manifest. */
   public void loadFiles() throws IOException {
     files.loadFiles();
+    losses.loadLoss(segments.getFirstNumber());
     Map<Integer, Chain> chains = new TreeMap<>();
     Map<Integer, Long> startNumbers = new TreeMap<>();
     long startNumber = 0;
@@ -169,8 +167,9 @@ public final class HistoryExtracts {
       hasManifest = false;
     }
     if (!isCurrent && !files.getFiles().isEmpty()) {
-      recordLoss(segments.getFirstNumber() - 1);
+      losses.recordLoss(segments.getFirstNumber() - 1);
     }
+    losses.storeLossIfNew();
     endNumber = isCurrent ? endNumber : 0;
     deleteFiles(file -> file.getSegmentNumber() >= endNumber);
   }
@@ -228,22 +227,17 @@ public final class HistoryExtracts {
 
   /** Returns a number that rises whenever {@link #hasLossFrom} may have changed. */
   long getLossCount() {
-    return lossCount.get();
+    return losses.getLossCount();
   }
 
   /** Returns whether damage has cost extracts of segment {@code number} or a later one. */
   boolean hasLossFrom(long number) {
-    return lostNumber.get() >= Math.max(0, number);
+    return losses.hasLossFrom(number);
   }
 
   /** Returns whether a damaged file may be in that owner's chain. */
   boolean mayHaveDamage(int ownerId) {
     return hasLossFrom(coverage.getStartNumber(ownerId));
-  }
-
-  private void recordLoss(long number) {
-    lostNumber.accumulateAndGet(number, Math::max);
-    lossCount.incrementAndGet();
   }
 
   /** The result covers all segments that were removed before the call. */
@@ -322,7 +316,7 @@ public final class HistoryExtracts {
       return sections;
     } catch (DamagedDataException damage) {
       if (damagedFileIds.add(fileId)) {
-        recordLoss(number);
+        losses.recordLoss(number);
         damageCounter.record(damage, "An extract of history is damaged; it is copied from peers");
       }
       throw damage;
@@ -369,6 +363,7 @@ public final class HistoryExtracts {
             : coverage.withLoss(Map.of(), number, null);
     endNumber = number + 1;
     removedMillis = writeMillis;
+    losses.storeLossIfNew();
     if (hadChains || !coverage.chainsByOwnerId.isEmpty() || (hasCopiedFiles && isEnabled())) {
       writeManifest();
     }
@@ -403,7 +398,7 @@ public final class HistoryExtracts {
     } catch (IOException | MalformedDataException error) {
       LOGGER.warn("Cannot extract history from segment {}: {}", number, error.toString());
       if (error instanceof DamagedDataException) {
-        recordLoss(number);
+        losses.recordLoss(number);
       }
       return false;
     }
@@ -480,6 +475,7 @@ public final class HistoryExtracts {
           }
         });
     coverage = coverage.withLoss(chains, file.getSegmentNumber(), ownerIds);
+    losses.storeLossIfNew();
     writeManifest();
   }
 
