@@ -25,7 +25,7 @@ Its price is a fourth replica during the copy, as in the planned design, and tha
 ## Other decisions
 
 - **Readiness.** The plan was to fail `/readyz` during any copy. After a node's death, every other node copies at once, so all would leave a load balancer for hours. A voter that a move has added is therefore exempt. Its predecessor is kept, and is not ready if it returns with an empty disk.
-- **A volume that is short of space** counts as complete, and continues once it has space. It deletes history early anyway, and a drain onto such volumes would otherwise never end. It never tells a peer that nothing older exists.
+- **A volume that is short of space** counts as complete, and continues once it has space. It deletes history early anyway, and a drain onto such volumes would otherwise never end. It never tells a peer that nothing older exists. That [lost history](bugs/low-volume-moves.md), so a move now waits for two voters that have copied.
 - **"Nothing older exists"** needs a third state in the response. It travels in the unused time of an empty chunk, so there is one protocol for mixed clusters, in which 0.2.0 never makes that claim.
 - **Damage.** A search that read all history after each chunk would be quadratic. It doubles its stride across segments with no known damage, and skips intact files by their names.
 

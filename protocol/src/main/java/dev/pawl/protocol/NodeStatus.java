@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldClients the first few connected clients that the latest cluster version refuses
  * @param recentSenderIds the peers whose replicas have sent it a frame within {@link
  *     #RECENT_FRAME_MILLIS}. A node before release 0.4.0 lists none.
+ * @param deferredCopyGroupIds the partitions whose history its volume is too full to copy
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -95,7 +96,8 @@ public record NodeStatus(
     long overrideDelayMillis,
     @Nullable BlobStatus blobs,
     List<String> oldClients,
-    List<Integer> recentSenderIds) {
+    List<Integer> recentSenderIds,
+    List<Integer> deferredCopyGroupIds) {
   public static final long NO_CLUSTER = 0;
   public static final long RECENT_FRAME_MILLIS = 1_000;
 

@@ -29,6 +29,8 @@ import java.util.List;
  * @param isDiskStalled whether a sync of its loop has been pending for five election timeouts
  * @param isStuck see {@link StateMachine#isStuck}
  * @param applyLagMillis the estimated time to apply its log, or 0 if it keeps up
+ * @param lacksSpaceForHistory whether its volume is so full that history is deleted early
+ * @param isHistoryCopyDeferred whether that keeps it from a copy that it has never completed
  */
 public record ReplicaStatus(
     int groupId,
@@ -53,7 +55,9 @@ public record ReplicaStatus(
     boolean isCopyingHistory,
     boolean isStuck,
     boolean isRestoringHistory,
-    long applyLagMillis) {
+    long applyLagMillis,
+    boolean lacksSpaceForHistory,
+    boolean isHistoryCopyDeferred) {
 
   /** Returns the newest history epoch of which the replica has heard. */
   public long getHistoryEpoch() {

@@ -252,7 +252,9 @@ public final class Controller {
 
   /**
    * A former replica stays until no voter has a gap in its history. A dead node that the operator
-   * removes goes once two voters have none, or when a loss of its data is accepted.
+   * removes goes once two voters have none, or when a loss of its data is accepted. Voters
+   * whose volumes defer their copies are awaited only if fewer than two others remain, and only by a
+   * former replica that has space for history itself.
    */
   private List<Integer> findRetainedIds(Catalog catalog, Assignment assignment) {
     if (assignment.isFinished()
@@ -272,9 +274,23 @@ public final class Controller {
                     && monitor.isDead(id)
                     && catalog.getNodes().stream()
                         .anyMatch(node -> node.getId() == id && node.state() == NodeState.LEAVING));
-    return completeCount == assignment.target().size()
-        ? List.of()
-        : assignment.getFormerHostIds().stream().filter(isDispensable.negate()).toList();
+    if (completeCount == assignment.target().size()) {
+      if (!isAwaitingSpace(assignment)) {
+        return List.of();
+      }
+      isDispensable = isDispensable.or(id -> monitor.lacksSpaceForHistory(id, assignment));
+    }
+    return assignment.getFormerHostIds().stream().filter(isDispensable.negate()).toList();
+  }
+
+  /** Returns whether low volumes leave fewer than two voters that can copy the history. */
+  private boolean isAwaitingSpace(Assignment assignment) {
+    long deferredCount =
+        assignment.target().stream()
+            .filter(id -> monitor.isHistoryCopyDeferred(id, assignment))
+            .count();
+    return deferredCount > 0
+        && assignment.target().size() - deferredCount < MIN_COMPLETE_VOTER_COUNT;
   }
 
   /** A node of release 0.2.0 retains no replica, so there the whole move waits for the copy. */
@@ -396,7 +412,10 @@ public final class Controller {
           !isTargetUp(assignment)
               || subtract(assignment.target(), assignment.settled()).stream()
                   .anyMatch(id -> requireNonNull(nodesById.get(id)).isEvicted());
-      if (!canProgress(assignment) || !(isRepair || assignment.isFinished())) {
+      // Another move may be what ends a wait for space.
+      boolean isIdle =
+          assignment.isFinished() || (assignment.isSettled() && isAwaitingSpace(assignment));
+      if (!canProgress(assignment) || !(isRepair || isIdle)) {
         continue;
       }
       List<Integer> planned = layout.get(assignment.groupId() - 1);

@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** What the controller knows of each node, from its reports during this term. */
 final class NodeMonitor {
@@ -18,7 +20,7 @@ final class NodeMonitor {
   private record Contact(
       long timeMillis,
       long catalogVersion,
-      Set<ControlMessage.Arrival> arrivals,
+      Map<Integer, ControlMessage.Arrival> arrivalsByPartition,
       List<Integer> reducedPartitions,
       int maxClusterVersion,
       boolean mayHoldBlobs) {}
@@ -32,7 +34,7 @@ final class NodeMonitor {
   NodeMonitor(Timers timers, long replaceAfterMillis) {
     this.timers = timers;
     this.replaceAfterMillis = replaceAfterMillis;
-    noContact = new Contact(timers.getMonotonicMillis(), 0, Set.of(), List.of(), 0, true);
+    noContact = new Contact(timers.getMonotonicMillis(), 0, Map.of(), List.of(), 0, true);
   }
 
   void onReport(int nodeId, ControlMessage.Report report) {
@@ -42,7 +44,7 @@ final class NodeMonitor {
         new Contact(
             timers.getMonotonicMillis(),
             report.catalogVersion(),
-            Set.copyOf(report.arrivals()),
+            report.arrivals().stream().collect(Collectors.toMap(ControlMessage.Arrival::partition, arrival -> arrival, (_, last) -> last)),
             report.reducedPartitions(),
             report.maxClusterVersion(),
             report.mayHoldBlobs()));
@@ -73,19 +75,29 @@ final class NodeMonitor {
   }
 
   boolean hasArrived(int nodeId, Assignment assignment) {
-    return hasArrival(nodeId, assignment, false) || hasArrival(nodeId, assignment, true);
+    return hasArrival(nodeId, assignment, _ -> true);
   }
 
+  /** Returns whether the replica has copied all history that its volume has space for. */
   boolean hasCompleteHistory(int nodeId, Assignment assignment) {
-    return hasArrival(nodeId, assignment, false);
+    return hasArrival(nodeId, assignment, arrival -> !arrival.isCopyingHistory());
   }
 
-  private boolean hasArrival(int nodeId, Assignment assignment, boolean isCopyingHistory) {
-    return getContact(nodeId)
-        .arrivals()
-        .contains(
-            new ControlMessage.Arrival(
-                assignment.groupId(), assignment.version(), isCopyingHistory));
+  boolean isHistoryCopyDeferred(int nodeId, Assignment assignment) {
+    return hasArrival(nodeId, assignment, ControlMessage.Arrival::isHistoryCopyDeferred);
+  }
+
+  boolean lacksSpaceForHistory(int nodeId, Assignment assignment) {
+    return hasArrival(nodeId, assignment, ControlMessage.Arrival::lacksSpaceForHistory);
+  }
+
+  private boolean hasArrival(
+      int nodeId, Assignment assignment, Predicate<ControlMessage.Arrival> filter) {
+    ControlMessage.Arrival arrival =
+        getContact(nodeId).arrivalsByPartition().get(assignment.groupId());
+    return arrival != null
+        && arrival.assignmentVersion() == assignment.version()
+        && filter.test(arrival);
   }
 
   /** Returns whether a node leads the partition with fewer voters, as after an override. */

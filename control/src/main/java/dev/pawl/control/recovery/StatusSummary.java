@@ -15,6 +15,7 @@ import dev.pawl.replication.quorum.SettledMembership;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +184,13 @@ public final class StatusSummary {
     if (status.isVolumeFull()) {
       problems.add(
           "The volume of node %d is full. Remove data, or enlarge it. Partitions refuse messages while most of their replicas are on full volumes."
+              .formatted(nodeId));
+    }
+    if (!Collections.disjoint(
+        new HashSet<>(status.deferredCopyGroupIds()),
+        getGroupIds(it -> !it.retained().isEmpty() && it.target().contains(nodeId)))) {
+      problems.add(
+          "The volume of node %d is too full to copy the history of moved partitions. Remove data, enlarge it, or add a node. Their former replicas stay until two voters have the history."
               .formatted(nodeId));
     }
     if (status.blobs() != null) {

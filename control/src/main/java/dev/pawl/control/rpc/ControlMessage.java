@@ -56,7 +56,13 @@ public sealed interface ControlMessage {
    */
   record ReportRequest(int relayCount) implements ControlMessage {}
 
-  record Arrival(int partition, long assignmentVersion, boolean isCopyingHistory) {}
+  /** See {@link dev.pawl.replication.ReplicaStatus}. Release 0.3.0 omits the last two fields. */
+  record Arrival(
+      int partition,
+      long assignmentVersion,
+      boolean isCopyingHistory,
+      boolean lacksSpaceForHistory,
+      boolean isHistoryCopyDeferred) {}
 
   record Load(int partition, long intakeBytes) {}
 

@@ -271,7 +271,8 @@ public final class StatusService {
         catalogHost.getOverrideDelayMillis(),
         blobStatus.get(),
         oldClients.get(),
-        recentSenderIds);
+        recentSenderIds,
+        getGroupIds(replicas, ReplicaStatus::isHistoryCopyDeferred));
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

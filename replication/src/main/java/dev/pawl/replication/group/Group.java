@@ -492,7 +492,9 @@ public final class Group extends LocalReplica {
         historyCopy.isPending(),
         isStuck(),
         historyCopy.isRestoring(),
-        applier == null ? 0 : applier.getBacklog().getLagMillis());
+        applier == null ? 0 : applier.getBacklog().getLagMillis(),
+        !log.getWal().hasSpaceForHistory(),
+        historyCopy.isDeferred());
   }
 
   public void close() {

@@ -85,6 +85,14 @@ public final class HistoryCopy {
         && getWal().hasSpaceForHistory();
   }
 
+  /** See {@link ReplicaStatus#isHistoryCopyDeferred}. */
+  public boolean isDeferred() {
+    return host.isHistoryCompletionStored
+        && group.id != Replica.CATALOG_GROUP_ID
+        && !group.log.getHardState().isHistoryComplete()
+        && !getWal().hasSpaceForHistory();
+  }
+
   /** See {@link ReplicaStatus#isRestoringHistory}. */
   public boolean isRestoring() {
     // After an upgrade, all nodes lack inputs at once, each of which has two other copies.
