@@ -50,7 +50,6 @@ public final class TestCluster {
   /** Whether the nodes that start from now on run as at cluster version 4 or later. */
   boolean hasProvenRestarts = true;
 
-
   private long lastHistoryEpoch;
 
   public TestCluster(long seed, int nodeCount, ReplicationConfig config) {

@@ -252,8 +252,8 @@ public final class Controller {
 
   /**
    * A former replica stays until no voter has a gap in its history. A dead node that the operator
-   * removes goes once two voters have none, or when a loss of its data is accepted. Voters
-   * whose volumes defer their copies are awaited only if fewer than two others remain, and only by a
+   * removes goes once two voters have none, or when a loss of its data is accepted. Voters whose
+   * volumes defer their copies are awaited only if fewer than two others remain, and only by a
    * former replica that has space for history itself.
    */
   private List<Integer> findRetainedIds(Catalog catalog, Assignment assignment) {

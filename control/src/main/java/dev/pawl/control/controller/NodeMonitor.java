@@ -44,7 +44,10 @@ final class NodeMonitor {
         new Contact(
             timers.getMonotonicMillis(),
             report.catalogVersion(),
-            report.arrivals().stream().collect(Collectors.toMap(ControlMessage.Arrival::partition, arrival -> arrival, (_, last) -> last)),
+            report.arrivals().stream()
+                .collect(
+                    Collectors.toMap(
+                        ControlMessage.Arrival::partition, arrival -> arrival, (_, last) -> last)),
             report.reducedPartitions(),
             report.maxClusterVersion(),
             report.mayHoldBlobs()));

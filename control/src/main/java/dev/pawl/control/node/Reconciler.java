@@ -193,7 +193,11 @@ public final class Reconciler {
           && (assignment.isSettled() ? !status.isRecovering() : assignment.isReachedBy(status))) {
         arrivals.add(
             new ControlMessage.Arrival(
-                assignment.groupId(), assignment.version(), status.isCopyingHistory(), status.lacksSpaceForHistory(), status.isHistoryCopyDeferred()));
+                assignment.groupId(),
+                assignment.version(),
+                status.isCopyingHistory(),
+                status.lacksSpaceForHistory(),
+                status.isHistoryCopyDeferred()));
       }
       hasUncheckedLoss |=
           status.role() == Role.LEADER

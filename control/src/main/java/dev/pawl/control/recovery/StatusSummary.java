@@ -15,7 +15,6 @@ import dev.pawl.replication.quorum.SettledMembership;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
