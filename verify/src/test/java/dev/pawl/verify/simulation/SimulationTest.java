@@ -2,6 +2,7 @@ package dev.pawl.verify.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -27,6 +28,19 @@ class SimulationTest {
 
     assertThat(result.failure()).as("pawl verify simulate --seed %d", seed).isNull();
     assertThat(result.acknowledgedCount()).isPositive();
+  }
+
+  /** Two of 400 seeds show it. After a change that moves the faults, find another one. */
+  @Test
+  @ExpectedFailure(value = "slow-link-failover", message = "after the SLOW_LINK")
+  void everyPartitionServesSoonBesideASlowLink() {
+    assertThat(Simulation.runSeed(570_214).failure()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(value = "stuck-demotion", message = "the cluster has not settled")
+  void demotedReplicaIsPromotedAfterTheFaults() {
+    assertThat(Simulation.runSeed(2_005_103_734).failure()).isNull();
   }
 
   static LongStream getDataLossSeeds() {
