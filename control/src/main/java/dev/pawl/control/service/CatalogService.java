@@ -19,6 +19,7 @@ import dev.pawl.control.revisions.PartitionPoller;
 import dev.pawl.control.revisions.RevisionBarrier;
 import dev.pawl.control.revisions.RevisionPropagator;
 import dev.pawl.control.revisions.RevisionRounds;
+import dev.pawl.control.revisions.StreamCreationLock;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;

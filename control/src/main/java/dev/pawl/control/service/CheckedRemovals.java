@@ -10,6 +10,7 @@ import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.revisions.PartitionPoller;
 import dev.pawl.control.revisions.RevisionBarrier;
 import dev.pawl.control.revisions.RevisionRounds;
+import dev.pawl.control.revisions.StreamCreationLock;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.service.ChangeExecutor.Attempt;
 import dev.pawl.protocol.CatalogRequest;

@@ -1,4 +1,4 @@
-package dev.pawl.control.service;
+package dev.pawl.control.revisions;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +11,7 @@ import java.util.Map;
  * Delays a tenant's new streams while a check holds all of its streams, on the control loop. Checks
  * share the lock, but wait behind a delayed creation, so that neither kind can starve the other.
  */
-final class StreamCreationLock {
+public final class StreamCreationLock {
   private static final class Lock {
     final List<Runnable> waitingCreations = new ArrayList<>();
     final List<Runnable> waitingChecks = new ArrayList<>();
@@ -21,7 +21,7 @@ final class StreamCreationLock {
   private final Map<String, Lock> locksByTenant = new HashMap<>();
 
   /** Runs {@code check} with the lock, which it must {@link #release} once. */
-  void acquire(String tenant, Runnable check) {
+  public void acquire(String tenant, Runnable check) {
     Lock lock = locksByTenant.computeIfAbsent(tenant, _ -> new Lock());
     if (lock.waitingCreations.isEmpty()) {
       lock.holderCount++;
@@ -31,7 +31,7 @@ final class StreamCreationLock {
     }
   }
 
-  void release(String tenant) {
+  public void release(String tenant) {
     Lock lock = requireNonNull(locksByTenant.get(tenant));
     if (--lock.holderCount == 0) {
       locksByTenant.remove(tenant);
@@ -41,7 +41,7 @@ final class StreamCreationLock {
   }
 
   /** Returns false if the lock is free, and otherwise runs {@code creation} when it is. */
-  boolean tryDelay(String tenant, Runnable creation) {
+  public boolean tryDelay(String tenant, Runnable creation) {
     Lock lock = locksByTenant.get(tenant);
     return lock != null && lock.waitingCreations.add(creation);
   }
