@@ -16,3 +16,6 @@ A gateway's frame that has one revoked token fails as a whole with `UNAVAILABLE`
 **Cost.** One comparison for each message that waits, and none for one that does not.
 
 **Test.** `RevokedTokenTest`.
+
+**What remains.** On a saturated machine, the reproduction still failed in 3 of 7 runs. In the one that was read, 32 more outputs appeared after the revocation's answer, instead of about 400. The cause is not traced, and no test shows it.
+They may have run before the revocation and committed after it, or have passed a cached check.
